@@ -489,9 +489,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
       slot.setWaitingForClient(!isLast);
     }
     if (current.getRequest().mayWrite()) {
-      current.readNanos = System.nanoTime();
-      current.bodyBytes += content.readableBytes();
-      current.recordHold(loop.stalls.getRecentStallNanos(current.readNanos));
+      current.recordContent(content.readableBytes(), loop.stalls);
     }
     body.addContent(content, isLast);
     if (body.isReceived() && current.responseWritten) {

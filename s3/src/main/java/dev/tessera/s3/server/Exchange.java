@@ -15,15 +15,25 @@ public final class Exchange {
   /** Below the first receive window of a connection, which is 64 KiB on Linux. */
   private static final long MAX_BUFFERED_BODY_BYTES = 32 << 10;
 
+  /** Shorter holds are ordinary flow control. Counting them would fail concurrent uploads. */
+  private static final long MIN_HOLD_NANOS = 50_000_000;
+
+  private static final long MAX_HELD_NANOS = 10_000_000_000L;
+
   private final Connection connection;
   private final RequestHead request;
   private final RequestBody body;
   private final String requestId;
   private final boolean reusesConnection;
 
-  long readNanos;
-  long bodyBytes;
+  private long readNanos;
+  private long bodyBytes;
   private long heldNanos;
+  private long stalledNanos;
+
+  /** The stalls of the loop that cannot have delayed this request. */
+  private long earlierStallNanos;
+
   boolean responseStarted;
   boolean responseWritten;
   boolean keepAlive;
@@ -88,15 +98,28 @@ public final class Exchange {
   }
 
   /**
-   * Returns by how much the gateway itself may have delayed that arrival: the longest time for
-   * which it has not read a body that a socket's buffer may not hold.
+   * Returns by how much the gateway itself may have delayed that arrival, by not reading a body that
+   * a socket's buffer may not hold: the sum of its long holds and of its loop's stalls.
    */
   public long getHeldNanos() {
-    return bodyBytes > MAX_BUFFERED_BODY_BYTES ? heldNanos : 0;
+    return bodyBytes > MAX_BUFFERED_BODY_BYTES
+        ? Math.min(heldNanos + stalledNanos, MAX_HELD_NANOS)
+        : 0;
   }
 
+  /** The gateway has not read the socket for {@code nanos}, because the body was not consumed. */
   void recordHold(long nanos) {
-    heldNanos = Math.max(heldNanos, nanos);
+    heldNanos += nanos >= MIN_HOLD_NANOS ? nanos : 0;
+  }
+
+  void recordContent(int byteCount, LoopStalls stalls) {
+    readNanos = System.nanoTime();
+    long totalNanos = stalls.getTotalNanos(readNanos);
+    if (bodyBytes == 0) {
+      earlierStallNanos = totalNanos - stalls.getRecentStallNanos(readNanos);
+    }
+    stalledNanos = totalNanos - earlierStallNanos;
+    bodyBytes += byteCount;
   }
 
   /**

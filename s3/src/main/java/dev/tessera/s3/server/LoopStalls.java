@@ -16,6 +16,7 @@ final class LoopStalls {
   private long lastTickNanos;
   private long stallEndNanos;
   private long stallNanos;
+  private long totalNanos;
 
   LoopStalls(long nowNanos) {
     lastTickNanos = nowNanos;
@@ -25,6 +26,7 @@ final class LoopStalls {
   void recordTick(long nowNanos) {
     long delayNanos = nowNanos - lastTickNanos - TICK_NANOS;
     lastTickNanos = nowNanos;
+    totalNanos += delayNanos > TICK_NANOS ? delayNanos : 0;
     if (delayNanos > TICK_NANOS && delayNanos > getLastStallNanos(nowNanos)) {
       stallNanos = delayNanos;
       stallEndNanos = nowNanos;
@@ -35,6 +37,12 @@ final class LoopStalls {
   long getRecentStallNanos(long nowNanos) {
     long delayNanos = nowNanos - lastTickNanos - TICK_NANOS;
     return Math.max(delayNanos > TICK_NANOS ? delayNanos : 0, getLastStallNanos(nowNanos));
+  }
+
+  /** Returns the sum of all stalls so far. */
+  long getTotalNanos(long nowNanos) {
+    long delayNanos = nowNanos - lastTickNanos - TICK_NANOS;
+    return totalNanos + (delayNanos > TICK_NANOS ? delayNanos : 0);
   }
 
   private long getLastStallNanos(long nowNanos) {

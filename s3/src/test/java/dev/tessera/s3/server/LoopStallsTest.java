@@ -25,5 +25,6 @@ class LoopStallsTest {
 
     stalls.recordTick(1_115 * MILLISECOND);
     assertThat(stalls.getRecentStallNanos(1_130 * MILLISECOND)).isZero();
+    assertThat(stalls.getTotalNanos(1_130 * MILLISECOND)).isEqualTo(1_040 * MILLISECOND);
   }
 }
