@@ -13,7 +13,10 @@ import io.netty.handler.ssl.SslHandler;
  */
 final class ClientSocket {
   private final Channel channel;
-  private long lastResponseNanos = System.nanoTime();
+
+  /** Or the time of the handshake. */
+  private long lastResponseNanos;
+
   private boolean hasSentResponse;
 
   // From the last poll.
@@ -23,6 +26,10 @@ final class ClientSocket {
 
   ClientSocket(Channel channel) {
     this.channel = channel;
+    // The connection may have waited in the accept queue of a paused process.
+    TcpInfo info = TcpInfo.read(channel);
+    lastResponseNanos =
+        System.nanoTime() - (info == null ? 0 : MILLISECONDS.toNanos(info.getMillisSinceSend()));
   }
 
   void recordResponse() {

@@ -10,8 +10,8 @@ final class LoopStalls {
 
   private static final long TICK_NANOS = TICK_MILLIS * 1_000_000;
 
-  /** A loop reads its waiting sockets within this time after a stall. */
-  private static final long MAX_READ_DELAY_NANOS = 100_000_000;
+  /** A loop reads its waiting sockets within a stall's own length after it, or at least this. */
+  private static final long MIN_READ_DELAY_NANOS = 100_000_000;
 
   private long lastTickNanos;
   private long stallEndNanos;
@@ -46,6 +46,6 @@ final class LoopStalls {
   }
 
   private long getLastStallNanos(long nowNanos) {
-    return nowNanos - stallEndNanos < MAX_READ_DELAY_NANOS ? stallNanos : 0;
+    return nowNanos - stallEndNanos < Math.max(stallNanos, MIN_READ_DELAY_NANOS) ? stallNanos : 0;
   }
 }

@@ -11,6 +11,7 @@ record TcpInfo(ByteBuffer fields) {
   private static final int TCP_ESTABLISHED = 1;
 
   private static final int STATE_OFFSET = 0;
+  private static final int LAST_DATA_SENT_OFFSET = 44;
   private static final int LAST_DATA_RECV_OFFSET = 52;
   private static final int RTT_OFFSET = 68;
   private static final int RTTVAR_OFFSET = 72;
@@ -35,6 +36,11 @@ record TcpInfo(ByteBuffer fields) {
   /** Returns the age of the last received data, with an error below one {@link KernelTick}. */
   long getMillisSinceData() {
     return getUnsignedInt(LAST_DATA_RECV_OFFSET);
+  }
+
+  /** Returns the age of the last sent data, or else of the handshake. */
+  long getMillisSinceSend() {
+    return getUnsignedInt(LAST_DATA_SENT_OFFSET);
   }
 
   long getRoundTripMicros() {

@@ -23,8 +23,11 @@ class LoopStallsTest {
     stalls.recordTick(1_090 * MILLISECOND);
     assertThat(stalls.getRecentStallNanos(1_100 * MILLISECOND)).isEqualTo(1_000 * MILLISECOND);
 
-    stalls.recordTick(1_115 * MILLISECOND);
-    assertThat(stalls.getRecentStallNanos(1_130 * MILLISECOND)).isZero();
-    assertThat(stalls.getTotalNanos(1_130 * MILLISECOND)).isEqualTo(1_040 * MILLISECOND);
+    for (long millis = 1_115; millis < 2_030; millis += 25) {
+      stalls.recordTick(millis * MILLISECOND);
+    }
+    assertThat(stalls.getRecentStallNanos(2_020 * MILLISECOND)).isEqualTo(1_000 * MILLISECOND);
+    assertThat(stalls.getRecentStallNanos(2_030 * MILLISECOND)).isZero();
+    assertThat(stalls.getTotalNanos(2_030 * MILLISECOND)).isEqualTo(1_040 * MILLISECOND);
   }
 }
