@@ -15,4 +15,4 @@ Refusing both would refuse every overwrite.
 If the delay is inside the cluster, the gateway could refuse a write that has waited for some time and was overtaken meanwhile. That was not built. It leaves the histories above, shorter timeouts and every leader change, after which the fence cannot tell
 whether a key was overtaken. And it would refuse writes behind correct proxies whenever the cluster is slow.
 
-**Test.** `HiddenDisconnectTest` is an expected failure. The manual's HAProxy configuration passes disconnects on.
+**Test.** `HiddenDisconnectTest` shows the remaining case; a delay inside the cluster [is now covered](write-order.md). The manual's HAProxy configuration passes disconnects on.

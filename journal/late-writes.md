@@ -1,5 +1,7 @@
 # Abandoned writes that undo later ones
 
+The probe that this entry introduces was [replaced later](write-order.md).
+
 **Problem.** A client with a 1 s timeout gave up on a PUT while the leader was paused for 3 s, retried elsewhere, and deleted the object. The first attempt then committed:
 the object came back in 169 of 512 sequences. Deadlines only bound that window, at 5 s, and the manual asked for client timeouts of 30 s.
 

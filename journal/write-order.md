@@ -66,6 +66,40 @@ The old table lived for one epoch, and the probe readmitted everything after a c
 - The first sample of a restarted node's clock took 143 ms, and a write seemed that much newer. An uncertainty beyond 20 ms now counts against the write.
 - A body that exceeds the socket's buffer arrives *after* a gateway's pause. It is now compared by its earliest possible arrival, and fences others by its latest. The first version used one time for both, under which it overtook itself and dropped later writes.
 
+## Measurements
+
+All on real processes, on 4 cores of a shared and overloaded machine, so they are counts and not timings. No client retried. Each row is one run, of the build at that time.
+
+| Case | 0.2.0 | Now |
+|---|--:|--:|
+| Later writes undone behind HAProxy, with a lost FIN | 20 of 20 | 0 of 20 |
+| The same for a 1 MB PUT, behind a relay that hides the close | 6 of 6 | 0 of 6 |
+| The same directly, with a lost FIN and a timeout of 10 ms | | 0 of 30 |
+| False 200 for `If-None-Match: *` on an existing key, through four kills of the gateway | 2 of 3,478 | 0 of 4,192 |
+| Errors of each client on its own key, through pauses of leaders and witnesses | 0 of 5,204 | 0 of 6,825 |
+| Errors on idle connections after such failovers | 0 of 28 | 0 of 28 |
+| Errors of all clients on one key | 0 of 1,380 | 0 of 1,326 |
+| Errors of 512 writers of one key, at a round trip of 100 ms | | 0 of 10,933 |
+| The same with versioning | | 0 of 12,520 |
+| Errors of 8 writers of 5 MB to one key; with versioning | | 0 of 74; 3 of 84 |
+
+The clients were curl, LWP with another agent name, urllib, boto3, Node, the JDK and Chromium, each directly and through HAProxy, nginx, and Squid with `via off` behind a TCP relay. The false answers of 0.2.0 came from LWP and from Squid.
+Two earlier runs with 512 writers shared their cores with the simulation and had a shorter warm-up. Admission then shed up to a third of the writes with `SlowDown`. A write of such a key is sent 2.2 to 2.8 times.
+
+**An upgrade** from 0.2.0, gateways first, with 20 writers: 16 of 17,577 writes of separate keys got 503, all while the new gateways started, and 42 of 3,747 writes of one shared key.
+
+**`LateWriteIT`** gained a third route, HAProxy without `abortonclose`, on which the probe had allowed a third of the late writes. That route failed three times:
+
+| Violations | Cause | Change |
+|---|---|---|
+| 30 of 179, with a paused witness | Those clients give up after 50 or 100 ms, within the tolerance. | None. The test omits that combination, and the guarantees state it as an assumption. |
+| 8 of 226, all 500 KB | Only the longest wait of a body counted, and it had waited for several slow blob writes. | All waits of 50 ms or more count. Counting shorter ones would fail concurrent uploads. |
+| 5 of 116, with a paused gateway | The loaded gateway reached some sockets over 100 ms after the pause. | A stall counts for as long again as it has lasted. |
+
+The last run had none in 749 interrupted sequences, 293 of them on that route. The two other routes never had one. The simulation passed 5,000 seeds before those two changes, which it does not cover.
+
+The cost per write is one `TCP_INFO` call as before, a SHA-256 of the key on each replica and another on the leader, and about 12 bytes in the log. Its CPU time was not measured by itself.
+
 ## What remains
 
 Take two histories, in each of which client B's write is acknowledged, and client A's PUT then reaches a gateway on an open connection:
@@ -75,5 +109,7 @@ Take two histories, in each of which client B's write is acknowledged, and clien
 
 Only a reply from A's own socket separates them, and goal 1 forbids the data that would cause one: a closed socket acknowledges a keepalive too. The probe covered this for a direct client, and that is given up in two cases.
 The request waits in a queue of the network and its FIN is as late, or the FIN is lost again. The common case is kept: after packet loss the FIN follows one round trip behind the request, and a write whose key was written meanwhile waits for it.
+
+A large body that a gateway delays only by many short waits counts as delayed in the network.
 
 Three smaller protections are now subject to the tolerance: a TLS `close_notify` behind a pipelined request, the rejection of a DeleteObjects retry while its first attempt waits, and any hidden disconnect of a direct client.

@@ -98,8 +98,9 @@ public final class Exchange {
   }
 
   /**
-   * Returns by how much the gateway itself may have delayed that arrival, by not reading a body that
-   * a socket's buffer may not hold: the sum of its long holds and of its loop's stalls. Call it after a poll.
+   * Returns by how much the gateway itself may have delayed that arrival, by not reading a body
+   * that a socket's buffer may not hold: the sum of its long holds and of its loop's stalls. Call
+   * it after a poll.
    */
   public long getHeldNanos() {
     return bodyBytes > MAX_BUFFERED_BODY_BYTES
