@@ -363,19 +363,19 @@ class DirectedFaultTest {
     assertThat(deletion).isCompleted();
   }
 
-  /** These deletions change no row, so they compete with the copy only for the source's log. */
+  /** The range has 4 MB, and its copy catches up only because it pauses the writes. */
   @Test
   void movesARangeWhoseWritesAreFasterThanItsCopy() {
-    KeyRange range = startHotRange(/* storesObjects= */ false);
+    KeyRange range = startHotRange(/* prefixCount= */ 4);
 
     moveRange(range, getOtherGroup());
   }
 
-  /** The source commits about 65 MB/s, and the destination 35 MB/s. */
+  /** The range has 16 MB. The source commits about 65 MB/s, and the destination 35 MB/s. */
   @Test
   @ExpectedFailure("The queued pages and changes need longer than the writes may pause")
   void movesARangeWhoseRowsChangeTwiceAsFastAsItsCopy() {
-    KeyRange range = startHotRange(/* storesObjects= */ true);
+    KeyRange range = startHotRange(/* prefixCount= */ 16);
 
     requestMove(range, getOtherGroup());
     runUntil(() -> group.getState().moves().outgoing() != null);
@@ -388,8 +388,11 @@ class DirectedFaultTest {
     return cluster.getGroup(group.getId() == 1 ? 2 : 1);
   }
 
-  /** Starts a cluster with slow commits, and returns the range that 16 clients write. */
-  private KeyRange startHotRange(boolean storesObjects) {
+  /**
+   * Starts a cluster with slow commits, and returns the range that 16 clients write. It has {@code
+   * prefixCount} prefixes with 1 MB of objects each.
+   */
+  private KeyRange startHotRange(int prefixCount) {
     startCluster(0);
     ObjectKey key = ObjectKey.of(KeySpace.KEYS.getFirst().getBucketId(), "hot/");
     group = cluster.getGroup(cluster.findOwnerId(key));
@@ -402,7 +405,8 @@ class DirectedFaultTest {
     group.delayCommits(Integer.MAX_VALUE);
     destination.delayCommits(Integer.MAX_VALUE);
     for (int clientId = 1; clientId <= 16; clientId++) {
-      repeatWrites(key.getBucketId(), new WriteRequest.Id(clientId, 0), storesObjects);
+      String prefix = "hot/" + (1 + (clientId - 1) % prefixCount) + "/";
+      repeatWrites(key.getBucketId(), prefix, new WriteRequest.Id(clientId, 0));
     }
     simulator.runFor(200);
     return range;
@@ -445,8 +449,8 @@ class DirectedFaultTest {
     assertThat(deletion).isCompleted();
   }
 
-  /** Deletes the same 1,000 keys in a closed loop, for as long as {@link #group} owns them. */
-  private void repeatWrites(long bucketId, WriteRequest.Id id, boolean storesObjects) {
+  /** Overwrites 1,000 keys under {@code prefix} in a closed loop while {@link #group} owns them. */
+  private void repeatWrites(long bucketId, String prefix, WriteRequest.Id id) {
     ObjectRecord object =
         new ObjectRecord(
             new ObjectSummary(1_000, 0, "e" + id.sequence()),
@@ -457,11 +461,8 @@ class DirectedFaultTest {
             null);
     List<Mutation> mutations =
         IntStream.range(0, 1_000)
-            .mapToObj(index -> ObjectKey.of(bucketId, "hot/" + id.clientId() + "/" + index))
-            .<Mutation>map(key ->
-                storesObjects
-                    ? new Mutation.PutObject(key, object, Condition.NONE)
-                    : new Mutation.DeleteObject(key, Condition.NONE))
+            .mapToObj(index -> ObjectKey.of(bucketId, prefix + index))
+            .<Mutation>map(key -> new Mutation.PutObject(key, object, Condition.NONE))
             .toList();
     long deadlineMillis = group.getState().clockMillis() + WriteRequest.LIFETIME_MILLIS;
     WriteRequest request = new WriteRequest(group.getId(), id, deadlineMillis, mutations);
@@ -471,8 +472,7 @@ class DirectedFaultTest {
             new MetadataRpc.WriteCall(request, false))
         .thenRun(() -> {
           if (group.getRecord().overlaps(KeyRange.ofKey(mutations.getFirst().key()))) {
-            repeatWrites(
-                bucketId, new WriteRequest.Id(id.clientId(), id.sequence() + 1), storesObjects);
+            repeatWrites(bucketId, prefix, new WriteRequest.Id(id.clientId(), id.sequence() + 1));
           }
         });
   }
