@@ -13,10 +13,13 @@ And a flood ran beside it: `bench` with 400 or 500 connections for the batch del
 | 1 | 9f0cd3a5 | 44,539; 16,084 | 11; 451 | A batch delay in 81 of 148 samples | None |
 | 2 | 9f0cd3a5 | 50,398; 13,613 | 8; 414 | 6,694 writes shed, two of them recorded; a batch delay in 27 of 120 samples | One write over 5 s |
 | 3 | fbf3ee4a | 59,660; 20,003 | 8; 488 | A batch delay in 104 of 158 samples | None |
+| 4 | fbf3ee4a | 47,275; 14,864 | 5; 396 | No flood; the `User-Agent` of the SDK for Rust, and wiped disks | None |
+| 5 | 7cc3b2e2 | 33,749; 9,462 | 6; 385 | Both floods: 15,930 writes shed, and a batch delay in 30 of 121 samples | One write over 5 s |
 
 In the second run, one PUT to a versioned bucket took 5.5 s with its retries, which misses P4. The groups had new epochs within a second, and other PUTs continued.
 Its gateway was flooded, so writes of its key through the other gateway [overtook](write-order.md) two attempts. Each took over 2 s to fail, because an overtaken write is sent five times, although only an unconditional one without versioning can then succeed without an effect.
 Failing the others at once, when the leader is certain, would shorten this. It was not built.
+The fifth run had the same case with suspended versioning, for 8.1 s. It is KI-91.
 
 ## A retry that counted as an overwrite
 
@@ -34,7 +37,7 @@ A second PUT of its key, through another gateway, was acknowledged meanwhile. Ha
 | 10 B or 5 KB | 30 or 70 ms | 50 of 64 |
 | 40 MiB, still being sent | 600 ms | 6 of 16 |
 
-So "a delayed write never undoes a later one" holds for a disconnect that the gateway sees. For a hidden one, it holds only beyond the tolerance, and only from the body's last byte, less the gateway's longest single stall.
+So "a delayed write never undoes a later one" holds for a disconnect that the gateway sees. For a hidden one, it holds only beyond the tolerance, and only from the body's last byte, less the gateway's long stalls. The table is of fbf3ee4a, which subtracted only the longest one.
 
 ## Assumptions
 

@@ -256,6 +256,26 @@ class ArrivalOrderTest {
     assertThat(delayed.send()).isEqualTo(OVERTAKEN);
   }
 
+  /** Each attempt waits 300 ms in its gateway, while a faster gateway writes the key. */
+  @Test
+  @ExpectedFailure("An overtaken write reserves nothing, so each of its retries is overtaken too")
+  void passesARetryThroughASlowGatewayInAVersionedBucket() {
+    group.write(
+        new Mutation.ChangeSettings(
+            createKey(""),
+            BucketSettings.INITIAL.withVersioning(BucketSettings.Versioning.ENABLED)));
+    MutationStatus status = OVERTAKEN;
+    for (int attempt = 0; attempt < 16 && status != OK; attempt++) {
+      Write slow = new Write("slow");
+      advanceClock(200);
+      new Write("fast").send();
+      advanceClock(100);
+      status = slow.send();
+    }
+
+    assertThat(status).isEqualTo(OK);
+  }
+
   @Test
   void holdsBackTheWritesThatWouldOvertakeAStaleOne() {
     Write stale = new Write("stale");
