@@ -6,7 +6,7 @@ It continues [the earlier rounds](independent-check.md). Everything ran on 4 cor
 ## Histories
 
 Each run was `run_history.py --move-ranges`, with two additions. 48 clients with SDK headers overwrote three keys and repeated 15% of their successful attempts, and their history was checked for linearizability.
-And a flood ran beside it: `bench` with 400 or 500 connections for the batch delay, or 1,500 connections that deleted missing keys in the prefix of a checked key for shedding.
+In most runs a flood ran beside it: `bench` with 400 or 500 connections for the batch delay, or 1,500 connections that deleted missing keys in the prefix of a checked key for shedding.
 
 | Run | Commit | Attempts; calls on the three keys | Faults; range moves | Load | Violations |
 |---|---|--:|--:|---|---|
@@ -15,6 +15,7 @@ And a flood ran beside it: `bench` with 400 or 500 connections for the batch del
 | 3 | fbf3ee4a | 59,660; 20,003 | 8; 488 | A batch delay in 104 of 158 samples | None |
 | 4 | fbf3ee4a | 47,275; 14,864 | 5; 396 | No flood; the `User-Agent` of the SDK for Rust, and wiped disks | None |
 | 5 | 7cc3b2e2 | 33,749; 9,462 | 6; 385 | Both floods: 15,930 writes shed, and a batch delay in 30 of 121 samples | One write over 5 s |
+| 6 | d96ae2cd | 25,300; 6,681 | 4; 112 | No flood | None |
 
 In the second run, one PUT to a versioned bucket took 5.5 s with its retries, which misses P4. The groups had new epochs within a second, and other PUTs continued.
 Its gateway was flooded, so writes of its key through the other gateway [overtook](write-order.md) two attempts. Each took over 2 s to fail, because an overtaken write is sent five times, although only an unconditional one without versioning can then succeed without an effect.
@@ -37,7 +38,7 @@ A second PUT of its key, through another gateway, was acknowledged meanwhile. Ha
 | 10 B or 5 KB | 30 or 70 ms | 50 of 64 |
 | 40 MiB, still being sent | 600 ms | 6 of 16 |
 
-So "a delayed write never undoes a later one" holds for a disconnect that the gateway sees. For a hidden one, it holds only beyond the tolerance, and only from the body's last byte, less the gateway's long stalls. The table is of fbf3ee4a, which subtracted only the longest one.
+So "a delayed write never undoes a later one" holds for a disconnect that the gateway sees. For a hidden one, it holds only beyond the tolerance, and only from the body's last byte, less the gateway's long stalls. The table is of fbf3ee4a, which subtracted only the longest one. On d96ae2cd, the rows were 0 of 76, 47 of 64 and 4 of 16.
 
 ## Assumptions
 
