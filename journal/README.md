@@ -4,6 +4,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Where the time goes
 
+- [Figures of earlier builds](earlier-figures.md)
 - [The baseline](baseline.md)
 - [The duration of CI](ci-time.md)
 - [Gateway CPU and the read tail: the second pass](gateway-cpu.md)

@@ -1,7 +1,7 @@
 # Ticks instead of cells
 
 **Problem.** Neither [cells nor direct access](cells.md) made one bucket scale. At 16 units it served about 300,000 requests/s on machines that were two thirds idle, and with more connections some requests waited for many seconds.
-The machines and the load are those of [the manual](../docs/scaling.md#method).
+The machines and the load are those of [the figures of 8c49cb3a](earlier-figures.md#method).
 
 ## The slowest machine set the rate
 

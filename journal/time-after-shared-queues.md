@@ -2,7 +2,7 @@
 
 **Question.** Do in-place parsing, operation objects, shared queues and the new range copy close the gap between one cluster and independent ones, which [the first table](time-at-0.2.0.md) showed? Only many machines can answer that.
 
-**Answer.** No. One cluster serves 1.4 to 1.5 times as much as 9a535f2b on the same machines, but the independent clusters have gained as much, so it reaches only 54% of them. The goal is 90%.
+**Answer.** No. One cluster serves 1.3 to 1.5 times as much as 9a535f2b on the same machines, but only 54% of what independent clusters of the new build serve. The goal is 90%.
 
 ## Method
 
@@ -140,3 +140,8 @@ The first peak of 7bf834b0 and of the reference followed the preload at once, wh
 - **Leadership left slow machines 25 times in five minutes,** at 41 to 83% of stolen time. Four groups handed over twice within 13 s, just after the start, so that rule can flap. Its gain was not measured.
 - **Light loads batch badly:** a gateway flushes 0.63 times per request at 200,000/s, and 1.6 times while the keys are read back.
 - Small blobs still take a second round trip, to another node than their key's.
+
+## One machine
+
+[The manual](../docs/performance.md#the-main-mix) has the alternating runs of 9a535f2b and 7cc3b2e2. At 160,000/s, a request fell from about 113 to 85 µs; the goal is 50, and the roofline 31.
+With 64 connections the rate rose by a quarter, and so did the CPU time per request. Both builds have write stalls of 80 to 500 ms in the second closed loop, longer in the new one on a quiet host. They were not traced.
