@@ -2,16 +2,13 @@ package dev.tessera.gateway.blob;
 
 import static dev.tessera.gateway.blob.BlobCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -110,11 +107,8 @@ class DanglingReferenceTest extends BlobClusterFixture {
 
     restarted.stop();
     restarted.start();
-    // The test's client repeats its connection's failure until its reconnection backoff has passed.
-    await()
-        .atMost(Duration.ofSeconds(5))
-        .ignoreException(CompletionException.class)
-        .until(() -> client.listLostBlobs(restarted) != null);
+    // The previous client repeats its connection's failure during its reconnection backoff.
+    client = cluster.createClient();
     awaitLostBlobs(restarted, deleted);
 
     cluster.addReplicas(1, 4);
