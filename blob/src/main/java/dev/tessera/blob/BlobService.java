@@ -23,6 +23,7 @@ import dev.tessera.blob.store.SegmentFiles;
 import dev.tessera.cache.BlobCache;
 import dev.tessera.protocol.blob.BlobReport;
 import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.LocalBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.FailFastClient;
@@ -60,6 +61,8 @@ public final class BlobService implements AutoCloseable {
   private final RepairService repair;
   private final VolumeReconciler reconciler;
   private final BackgroundScheduler scheduler;
+  private final Executor smallPool;
+  private final LocalBlobs localBlobs;
   private volatile BlockedSnapshots blockedSnapshots = BlockedSnapshots.NONE;
 
   /** Recovers the store in {@code directory}, which blocks, and starts serving it. */
@@ -128,6 +131,8 @@ public final class BlobService implements AutoCloseable {
     this.metrics = metrics;
     scheduler = new BackgroundScheduler(metrics);
     cache = new BlobCache(settings.cacheBytes());
+    smallPool = scheduler.createPool("read-small", SMALL_READ_THREAD_COUNT);
+    localBlobs = new AttachmentReader(peers, store, cache, smallPool, metrics);
     leases = new Leases(peers::getMillis, settings.graceMillis());
     generation = new UploadGeneration(store.getIndex(), leases);
     missedWrites = new MissedWrites(peers);
@@ -153,7 +158,6 @@ public final class BlobService implements AutoCloseable {
     server.register(BlobRpc.WRITE_SMALL_BLOBS, request -> writes.writeBlobs(request, true));
     server.register(BlobRpc.WRITE_LARGE_BLOBS, request -> writes.writeBlobs(request, false));
     server.register(BlobRpc.PROBE_DISK, writes::probeDisk);
-    Executor smallPool = scheduler.createPool("read-small", SMALL_READ_THREAD_COUNT);
     Executor largePool = scheduler.createPool("read-large", LARGE_READ_THREAD_COUNT);
     server.register(
         BlobRpc.READ_SMALL_BLOBS,
@@ -217,6 +221,10 @@ public final class BlobService implements AutoCloseable {
         Math.min(intervalMillis, MAX_FIRST_SCRUB_DELAY_MILLIS),
         intervalMillis,
         scrubber::scrubSegments);
+  }
+
+  public LocalBlobs getLocalBlobs() {
+    return localBlobs;
   }
 
   /** Returns the state for a heartbeat. Callable from any thread, and does not touch the disk. */

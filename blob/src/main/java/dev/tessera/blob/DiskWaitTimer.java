@@ -5,6 +5,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Applies one timeout to many disk reads. A timer for each read would wake the scheduler's thread
@@ -17,6 +18,7 @@ final class DiskWaitTimer {
   private final long timeoutMillis;
   private final Queue<Wait> waits = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isScheduled = new AtomicBoolean();
+  private final AtomicInteger overdueCount = new AtomicInteger();
 
   DiskWaitTimer(Scheduler scheduler, long timeoutMillis) {
     this.scheduler = scheduler;
@@ -29,7 +31,18 @@ final class DiskWaitTimer {
     read.whenComplete((_, _) -> timedOut.complete(false));
     waits.add(new Wait(scheduler.getMillis() + timeoutMillis, timedOut));
     scheduleCheck();
-    return timedOut;
+    return timedOut.thenApply(isOverdue -> {
+      if (isOverdue) {
+        overdueCount.incrementAndGet();
+        read.whenComplete((_, _) -> overdueCount.decrementAndGet());
+      }
+      return isOverdue;
+    });
+  }
+
+  /** Returns whether a read that has timed out is still in progress. */
+  boolean hasOverdueRead() {
+    return overdueCount.get() > 0;
   }
 
   private void scheduleCheck() {

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -37,7 +36,7 @@ final class ReadHandler {
   private static final long MAX_PENDING_BYTES = 96 << 20;
 
   /** Trades the cost of waking a thread against waiting for the disk in sequence. */
-  private static final int RANGES_PER_TASK = 8;
+  static final int RANGES_PER_TASK = 8;
 
   /** Below the time after which a gateway hedges a read. */
   private static final long MAX_DISK_WAIT_MILLIS = 15;
@@ -49,8 +48,6 @@ final class ReadHandler {
   private final Counter cacheCounter;
   private final Counter diskCounter;
   private final AtomicLong pendingBytes = new AtomicLong();
-
-  private final AtomicInteger overdueCount = new AtomicInteger();
 
   private record Miss(int index, BlobRange range, ByteBuffer output) {}
 
@@ -68,7 +65,7 @@ final class ReadHandler {
     List<Miss> misses = new ArrayList<>();
     ReadResult result = readCache(request, misses);
     cacheCounter.increment(request.ranges().size() - misses.size());
-    if (misses.isEmpty() || (!request.waitsForDisk() && overdueCount.get() > 0)) {
+    if (misses.isEmpty() || (!request.waitsForDisk() && diskWaits.hasOverdueRead())) {
       return completedFuture(skipMisses(result, misses));
     }
     CompletableFuture<ReadResult> diskRead = readDisk(result, misses);
@@ -82,13 +79,9 @@ final class ReadHandler {
         .awaitRead(diskRead)
         .thenCompose(overdue -> {
           if (!overdue) {
-
             return diskRead;
           }
-          overdueCount.incrementAndGet();
-          diskRead
-              .whenComplete((_, _) -> overdueCount.decrementAndGet())
-              .thenAccept(unused -> unused.payload().release());
+          diskRead.thenAccept(unused -> unused.payload().release());
           // The pool still writes to the first payload.
           List<Miss> misses = new ArrayList<>();
           return completedFuture(skipMisses(readCache(request, misses), misses));

@@ -80,7 +80,9 @@ final class WriteHandler {
     CompletableFuture<Boolean> appended = log.appendEntries(entries);
     // Copying here overlaps with the commit. Nobody knows the blobs' names before it completes.
     for (BlobLog.Entry entry : entries) {
-      if (request.cache() && entry.blob().isSmall()) {
+      boolean isCached =
+          request.cache() || (request.cachedSlots() >>> entry.blob().getSlot() & 1) != 0;
+      if (isCached && entry.blob().isSmall()) {
         cache.put(entry.blob(), entry.encodedBlob());
       }
     }

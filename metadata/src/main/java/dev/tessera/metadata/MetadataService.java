@@ -10,6 +10,7 @@ import dev.tessera.metadata.leader.term.ReplicaRpc;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeRows;
 import dev.tessera.metadata.state.query.QueryEvaluator;
+import dev.tessera.protocol.blob.LocalBlobs;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
@@ -52,11 +53,13 @@ public final class MetadataService {
 
   private final NodeContext node;
   private final Counter metadataReads;
+  private final ContentAttacher contents;
   private final Map<Integer, GroupReplica> replicas = new ConcurrentHashMap<>();
 
   public MetadataService(NodeContext node) {
     this.node = node;
     this.metadataReads = node.metrics().counter("tessera.metadata.reads");
+    this.contents = new ContentAttacher(node.metrics());
     // Registered here, so that a node that has never led reports 0.
     node.metrics().counter("tessera.epoch.changes");
   }
@@ -79,7 +82,9 @@ public final class MetadataService {
         _ -> completedFuture(new ReplicaRpc.ClockReading(node.wallClock().millis())));
     server.register(
         MetadataRpc.READ,
-        request -> evaluateQueries(request, node.scheduler().getMillis(), _ -> {}));
+        request ->
+            evaluateQueries(request, node.scheduler().getMillis(), _ -> {})
+                .thenCompose(response -> contents.attachBlobs(request.contentQueries(), response)));
     server.register(MetadataRpc.READ_LINEARIZABLE, this::readLinearizably);
     server.register(MetadataRpc.SCAN_RANGE, this::scanRange);
     new ReferenceService(node, this::getReplica).start(server);
@@ -184,6 +189,11 @@ public final class MetadataService {
     GroupReplica replica = new GroupReplica(groupId, node);
     replicas.put(groupId, replica);
     return replica;
+  }
+
+  /** Lets refills carry the small blobs that this node stores. */
+  public void setLocalBlobs(LocalBlobs blobs) {
+    contents.setLocalBlobs(blobs);
   }
 
   public void removeReplica(int groupId) {

@@ -153,7 +153,7 @@ class MetadataServiceTest implements Scheduler, RpcServer, RpcClient {
   @SuppressWarnings("unchecked") // register stores each handler under its own method.
   private CompletableFuture<ReadResponse> startRead(Query query) {
     return ((Function<ReadRequest, CompletableFuture<ReadResponse>>) handlers.get(MetadataRpc.READ))
-        .apply(new ReadRequest(1, List.of(query), 1_000, 1, List.of(), 0));
+        .apply(new ReadRequest(1, List.of(query), 1_000, 1, List.of(), 0, List.of()));
   }
 
   /** Returns a log that this node leads, and that commits nothing. */

@@ -4,6 +4,7 @@ import dev.tessera.cache.BlobCache;
 import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.gateway.blob.BlobQueues;
 import dev.tessera.gateway.blob.ReplicatedBlobClient;
+import dev.tessera.gateway.blob.VolumeDirectory;
 import dev.tessera.gateway.metadata.client.MetadataQueues;
 import dev.tessera.gateway.metadata.client.ValidatingMetadataClient;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
@@ -33,6 +34,7 @@ final class GatewayBackends {
   private final Node node;
   private final CoordinatorClient coordinator;
   private final GroupDirectory directory;
+  private final VolumeDirectory volumes;
   private final BatchPolicy policy;
   private final MeterRegistry meters;
   private final MetadataCache metadataCache;
@@ -53,8 +55,9 @@ final class GatewayBackends {
     this.directory = directory;
     this.policy = policy;
     meters = node.getMeters();
-    metadataCache = new MetadataCache(cacheBytes / 3, Arena.global(), meters);
+    volumes = new VolumeDirectory(coordinator::getMap, key -> directory.getTable().findOwner(key));
     blobCache = new BlobCache(cacheBytes / 3 * 2);
+    metadataCache = new MetadataCache(cacheBytes / 3, blobCache, Arena.global(), meters);
     Gauge.builder("tessera.cache.bytes", blobCache::getAllocatedBytes)
         .tag("cache", "blobs")
         .register(meters);
@@ -90,7 +93,7 @@ final class GatewayBackends {
             batchLoop,
             loop.client(),
             loop.random(),
-            coordinator::getMap,
+            volumes,
             () -> coordinator.refreshState(loop.scheduler()),
             uploadGeneration,
             meters));

@@ -19,6 +19,7 @@ import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.cache.ObjectRowCache;
 import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.blob.LocalBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.NodeInfo;
@@ -34,6 +35,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.BooleanSupplier;
@@ -133,13 +135,14 @@ public final class StorageNode extends NodeCommand {
     node.followWireVersion(coordinator.getMap());
     coordinator.setStartedWithGroups(!disk.raftHost().listGroups().isEmpty());
 
+    CompletableFuture<LocalBlobs> localBlobs = new CompletableFuture<>();
     // The replicas open on their own thread, while this one recovers the blob store.
     BooleanSupplier isCurrent =
         onlyService == Service.BLOBS
             ? () -> true
-            : startMetadata(node, disk, coordinator, rowCacheBytes);
+            : startMetadata(node, disk, coordinator, rowCacheBytes, localBlobs);
     if (onlyService != Service.METADATA) {
-      startBlobs(node, disk, coordinator, controlLoop, serviceCacheBytes);
+      localBlobs.complete(startBlobs(node, disk, coordinator, controlLoop, serviceCacheBytes));
     }
     coordinator.start();
     node.getLifecycle().setReadiness(() -> coordinator.isFormed() && isCurrent.getAsBoolean());
@@ -165,7 +168,7 @@ public final class StorageNode extends NodeCommand {
     }
   }
 
-  private void startBlobs(
+  private LocalBlobs startBlobs(
       Node node, Node.Disk disk, CoordinatorClient coordinator, RpcLoop loop, long cacheBytes)
       throws IOException {
     BlobService blobs =
@@ -187,11 +190,16 @@ public final class StorageNode extends NodeCommand {
       // No metadata log measures this disk.
       coordinator.reportSlowDisk(blobs::isDiskSlow);
     }
+    return blobs.getLocalBlobs();
   }
 
   /** Returns the condition that the replicas have caught up. */
   private BooleanSupplier startMetadata(
-      Node node, Node.Disk disk, CoordinatorClient coordinator, long rowCacheBytes) {
+      Node node,
+      Node.Disk disk,
+      CoordinatorClient coordinator,
+      long rowCacheBytes,
+      CompletableFuture<LocalBlobs> localBlobs) {
     RpcLoop loop = node.startLoop("metadata");
     node.startWitness(
         node.shareServerLoop(),
@@ -216,6 +224,7 @@ public final class StorageNode extends NodeCommand {
                 loop.random(),
                 node.getMeters(),
                 stolenTime::getPercent));
+    localBlobs.thenAccept(metadata::setLocalBlobs);
     metadata.start(node.getServer());
     new RestartService(metadata, disk.raftHost()).start(node.getServer());
     GroupHost groups =

@@ -1,7 +1,6 @@
 package dev.tessera.gateway.blob;
 
 import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
@@ -26,26 +25,27 @@ public final class BlobQueues {
    * Creates the queues. {@code client} belongs to the scheduler of {@code loop}.
    *
    * @param random the source of blob IDs, which must be seeded differently for every instance
-   * @param mapRefresher brings {@code mapSupplier} up to date, and completes on that scheduler
+   * @param mapRefresher brings the map of {@code directory} up to date, and completes on that
+   *     scheduler
    * @param uploadGeneration the highest one that a storage node has reported to this process
    */
   public BlobQueues(
       BatchLoop loop,
       RpcClient client,
       RandomGenerator random,
-      Supplier<ClusterMap> mapSupplier,
+      VolumeDirectory directory,
       Supplier<CompletableFuture<Empty>> mapRefresher,
       AtomicInteger uploadGeneration,
       MeterRegistry metrics) {
     this.loop = loop;
     Scheduler scheduler = loop.getScheduler();
-    directory = new VolumeDirectory(mapSupplier, mapRefresher);
+    this.directory = directory;
     WriteTargets health = new WriteTargets(scheduler, client, directory);
     VolumeSelector selector = new VolumeSelector(scheduler, directory, health, random);
-    context = new WriteContext(loop, client, health, selector, uploadGeneration);
+    context = new WriteContext(loop, client, directory, health, selector, uploadGeneration);
     smallWriter = new BlobWriter(context, "blobWrites", BlobRef.SLOTS_PER_BATCH, random, metrics);
     largeWriter = new BlobWriter(context, "largeBlobWrites", 1, random, metrics);
-    smallReader = new BlobReader(loop, client, directory, health, true, metrics);
-    largeReader = new BlobReader(loop, client, directory, health, false, metrics);
+    smallReader = new BlobReader(loop, client, directory, mapRefresher, health, true, metrics);
+    largeReader = new BlobReader(loop, client, directory, mapRefresher, health, false, metrics);
   }
 }

@@ -7,6 +7,8 @@ import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
@@ -19,6 +21,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads ranges of one size class from whichever replica has them. Confined to one scheduler. */
@@ -29,6 +33,7 @@ final class BlobReader {
   private final Scheduler scheduler;
   private final RpcClient client;
   private final VolumeDirectory directory;
+  private final Supplier<CompletableFuture<Empty>> mapRefresher;
   private final WriteTargets health;
   private final boolean small;
   private final HedgePolicy policy;
@@ -41,6 +46,7 @@ final class BlobReader {
       BatchLoop loop,
       RpcClient client,
       VolumeDirectory directory,
+      Supplier<CompletableFuture<Empty>> mapRefresher,
       WriteTargets health,
       boolean small,
       MeterRegistry metrics) {
@@ -48,6 +54,7 @@ final class BlobReader {
     this.scheduler = loop.getScheduler();
     this.client = client;
     this.directory = directory;
+    this.mapRefresher = mapRefresher;
     this.health = health;
     this.small = small;
     latencies = new PeerLatencies(scheduler);
@@ -184,18 +191,17 @@ final class BlobReader {
     }
 
     private @Nullable NodeRef selectReplica() {
-      List<NodeRef> replicas = directory.getReplicas(range.blob().volumeId());
+      List<NodeRef> replicas = directory.getIndex().getReplicas(range.blob().volumeId());
       NodeRef best = null;
       int lowestCost = Integer.MAX_VALUE;
       for (int step = 0; step < replicas.size() && lowestCost > 0; step++) {
         NodeRef node =
-            replicas.get(
-                VolumeDirectory.getPreferredIndex(range.blob().getBatchId() + step, replicas));
+            replicas.get(VolumeIndex.getPreferredIndex(range.blob().getBatchId() + step, replicas));
         PeerState state = policy.getState(node);
         int cost =
             (state.acceptsHedges() ? 0 : 2)
                 + (state == PeerState.HEALTHY && !latencies.isSlow(node) ? 0 : 1)
-                + (health.isLagging(node) || directory.isReportedDead(node) ? 1 : 0);
+                + (health.isLagging(node) || directory.getIndex().isReportedDead(node) ? 1 : 0);
         if (cost < lowestCost && !askedNodes.contains(node)) {
           best = node;
           lowestCost = cost;
@@ -210,7 +216,7 @@ final class BlobReader {
         // The writer may have had a newer map, with a volume or replicas that this one lacks.
         mapRefreshed = true;
         askedNodes.clear();
-        directory.refreshMap(this::tryNextReplica);
+        Futures.onComplete(mapRefresher.get(), _ -> tryNextReplica(), _ -> tryNextReplica());
       } else if ((allResponded && !askedNodes.isEmpty())
           || (deleted && scheduler.getMillis() > deadlineMillis)) {
         failRead(new BlobMissingException(range.blob()));

@@ -3,18 +3,24 @@ package dev.tessera.gateway.blob;
 import dev.tessera.gateway.blob.VolumeSelector.Target;
 import dev.tessera.gateway.hedge.HedgePolicy;
 import dev.tessera.gateway.trace.RequestTrace;
+import dev.tessera.protocol.blob.AttachedBlob;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.batch.BatchQueue;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups one batch loop's blobs of one size class into batches, and retries each batch until it is
@@ -32,7 +38,16 @@ final class BlobWriter {
 
   private final Counter retryCounter;
   private final Counter twoCopyCounter;
-  private final BatchQueue<PendingBlob> queue;
+  private final BatchQueue.Kind queueKind;
+  private final int minWeight;
+
+  /** For the blobs that may go to any volume. */
+  private final WriteQueue defaultQueue;
+
+  /** By the volumes of a cell or a leader in {@link #queuesIndex}. */
+  private final IdentityHashMap<List<Volume>, WriteQueue> localQueues = new IdentityHashMap<>();
+
+  private @Nullable VolumeIndex queuesIndex;
   private long nextBatchId;
   private long pendingBytes;
 
@@ -42,10 +57,8 @@ final class BlobWriter {
    */
   private boolean clusterWasUnreachable;
 
-  /** Halves when a node rejects a batch, because sending one again wastes more than waiting. */
-  private double inFlightLimit = MAX_BATCHES_IN_FLIGHT;
-
-  private record PendingBlob(ByteBuf data, long startMillis, BlobWriteListener listener) {}
+  private record PendingBlob(
+      ByteBuf data, int leaderId, long startMillis, BlobWriteListener listener) {}
 
   BlobWriter(
       WriteContext context,
@@ -54,22 +67,23 @@ final class BlobWriter {
       RandomGenerator random,
       MeterRegistry metrics) {
     this.context = context;
-    int minWeight = Math.ceilDiv(MAX_BATCH_BYTES, maxBlobsPerBatch);
-    queue =
-        new BatchQueue<>(
-            context.loop(),
-            new BatchQueue.Kind(
-                queueName, /* hasWrites= */ true, MAX_BATCH_BYTES, MAX_BATCHES_IN_FLIGHT),
-            blob -> Math.max(minWeight, blob.data().readableBytes()),
-            this::sendBatch);
+    minWeight = Math.ceilDiv(MAX_BATCH_BYTES, maxBlobsPerBatch);
+    queueKind =
+        new BatchQueue.Kind(
+            queueName, /* hasWrites= */ true, MAX_BATCH_BYTES, MAX_BATCHES_IN_FLIGHT);
+    defaultQueue = new WriteQueue(List.of());
     // Writers count up from random points among 2^57, so their ranges practically never meet.
     nextBatchId = random.nextLong() >>> (BlobRef.SLOT_BITS + 1);
     retryCounter = metrics.counter("tessera.blob.write.retries");
     twoCopyCounter = metrics.counter("tessera.blob.two.copy.writes");
   }
 
-  /** Reads {@code data} until {@code listener} is called, and does not release it. */
-  void writeBlob(ByteBuf data, BlobWriteListener listener) {
+  /**
+   * Reads {@code data} until {@code listener} is called, and does not release it.
+   *
+   * @param group the group whose nodes should store the blob, or null
+   */
+  void writeBlob(ByteBuf data, @Nullable EpochRecord group, BlobWriteListener listener) {
     if (pendingBytes > MAX_PENDING_BYTES) {
       listener.onBlobWriteFailed(
           new RpcException(
@@ -77,16 +91,74 @@ final class BlobWriter {
       return;
     }
     pendingBytes += data.readableBytes();
-    queue.add(new PendingBlob(data, context.getScheduler().getMillis(), listener));
+    int leaderId =
+        group != null && data.readableBytes() <= AttachedBlob.MAX_LENGTH ? group.leader().id() : 0;
+    (group == null ? defaultQueue : selectQueue(group))
+        .batches.add(new PendingBlob(data, leaderId, context.getScheduler().getMillis(), listener));
   }
 
-  private CompletableFuture<?> sendBatch(List<PendingBlob> blobs) {
-    Batch batch = new Batch(blobs);
-    batch.startAttempt();
-    return batch.finished;
+  private WriteQueue selectQueue(EpochRecord group) {
+    VolumeIndex index = context.directory().getIndex();
+    if (!index.equals(queuesIndex)) {
+      queuesIndex = index;
+      localQueues.clear(); // They still send the blobs that they have.
+    }
+    List<Volume> volumes = index.listLocalVolumes(group);
+    return volumes.isEmpty() ? defaultQueue : localQueues.computeIfAbsent(volumes, WriteQueue::new);
+  }
+
+  /**
+   * Returns an ID whose preferred replica is {@code leaderId}, if the volume has that node. Readers
+   * then find the blob in its cache even after the key has moved to another group.
+   */
+  private long takeBatchId(Volume volume, int leaderId) {
+    List<NodeRef> replicas = volume.replicas();
+    for (long batchId = nextBatchId; batchId < nextBatchId + replicas.size(); batchId++) {
+      if (replicas.get(VolumeIndex.getPreferredIndex(batchId, replicas)).id() == leaderId) {
+        nextBatchId = batchId;
+        break;
+      }
+    }
+    return nextBatchId++;
+  }
+
+  /** The blobs that prefer the same volumes. */
+  private final class WriteQueue {
+    private final List<Volume> localVolumes;
+    private final BatchQueue<PendingBlob> batches;
+
+    /** Halves when a node rejects a batch, because sending one again wastes more than waiting. */
+    private double inFlightLimit = MAX_BATCHES_IN_FLIGHT;
+
+    WriteQueue(List<Volume> localVolumes) {
+      this.localVolumes = localVolumes;
+      batches =
+          new BatchQueue<>(
+              context.loop(),
+              queueKind,
+              blob -> Math.max(minWeight, blob.data().readableBytes()),
+              this::sendBatch);
+    }
+
+    private CompletableFuture<?> sendBatch(List<PendingBlob> blobs) {
+      Batch batch = new Batch(this, blobs);
+      batch.startAttempt();
+      return batch.finished;
+    }
+
+    void adaptLimit(boolean wasRejected) {
+      inFlightLimit =
+          Math.clamp(
+              wasRejected ? inFlightLimit / 2 : inFlightLimit + 1 / inFlightLimit,
+              1,
+              MAX_BATCHES_IN_FLIGHT);
+      batches.setMaxFullBatchesInFlight((int) inFlightLimit);
+    }
   }
 
   private final class Batch {
+    private final WriteQueue queue;
+    private final int[] leaderIds;
     private final List<ByteBuf> contents = new ArrayList<>();
     private final List<BlobWriteListener> listeners = new ArrayList<>();
     private final CompletableFuture<Empty> finished = new CompletableFuture<>();
@@ -94,9 +166,12 @@ final class BlobWriter {
     private int byteCount;
     private int attemptCount;
 
-    Batch(List<PendingBlob> blobs) {
+    Batch(WriteQueue queue, List<PendingBlob> blobs) {
+      this.queue = queue;
+      leaderIds = new int[blobs.size()];
       startMillis = blobs.getFirst().startMillis();
       for (PendingBlob blob : blobs) {
+        leaderIds[contents.size()] = blob.leaderId();
         contents.add(blob.data());
         listeners.add(blob.listener());
         byteCount += blob.data().readableBytes();
@@ -104,7 +179,7 @@ final class BlobWriter {
     }
 
     void startAttempt() {
-      Target target = context.selector().selectTarget();
+      Target target = context.selector().selectTarget(queue.localVolumes);
       long timeoutMillis =
           target == null
                   || clusterWasUnreachable
@@ -131,18 +206,14 @@ final class BlobWriter {
             new WriteAttempt(
                 context,
                 target,
-                nextBatchId++,
+                takeBatchId(target.volume(), leaderIds[0]),
                 contents,
+                leaderIds,
                 Math.min(remainingMillis, HedgePolicy.CALL_TIMEOUT_MILLIS));
         Futures.forwardOutcome(
             attempt.start(),
             stored -> {
-              inFlightLimit =
-                  Math.clamp(
-                      attempt.wasRejected() ? inFlightLimit / 2 : inFlightLimit + 1 / inFlightLimit,
-                      1,
-                      MAX_BATCHES_IN_FLIGHT);
-              queue.setMaxFullBatchesInFlight((int) inFlightLimit);
+              queue.adaptLimit(attempt.wasRejected());
               clusterWasUnreachable =
                   !stored
                       && (clusterWasUnreachable

@@ -39,7 +39,7 @@ final class LeaseRenewer {
     Map<NodeRef, List<BlobRef>> blobsByNode = new LinkedHashMap<>();
     for (List<BlobRef> blobs : downloads.values()) {
       for (BlobRef blob : blobs) {
-        for (NodeRef node : directory.getReplicas(blob.volumeId())) {
+        for (NodeRef node : directory.getIndex().getReplicas(blob.volumeId())) {
           List<BlobRef> nodeBlobs = blobsByNode.computeIfAbsent(node, _ -> new ArrayList<>());
           nodeBlobs.add(blob);
           if (nodeBlobs.size() == MAX_BLOBS_PER_REQUEST) {

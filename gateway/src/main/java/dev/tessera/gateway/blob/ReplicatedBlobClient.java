@@ -2,9 +2,11 @@ package dev.tessera.gateway.blob;
 
 import dev.tessera.cache.BlobCache;
 import dev.tessera.gateway.trace.RequestTrace;
+import dev.tessera.protocol.blob.AttachedBlob;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.rpc.Scheduler;
 import dev.tessera.rpc.batch.RequestMeter;
 import io.micrometer.core.instrument.Counter;
@@ -25,12 +27,6 @@ import org.jspecify.annotations.Nullable;
  * shortest blobs go through the shared queues while those delay them.
  */
 public final class ReplicatedBlobClient implements BlobClient {
-  /**
-   * A longer blob would save no packet on a shared connection, but delay the calls behind it and
-   * occupy the shared loop.
-   */
-  private static final int MAX_SHARED_BLOB_LENGTH = 32 << 10;
-
   /** A download reads a blob of up to this size in one piece. */
   private static final int MAX_CACHED_LENGTH = 896 << 10;
 
@@ -133,7 +129,7 @@ public final class ReplicatedBlobClient implements BlobClient {
   }
 
   private BlobQueues selectQueues(int blobLength) {
-    return blobLength <= MAX_SHARED_BLOB_LENGTH && shared.loop.isDelaying() ? shared : local;
+    return blobLength <= AttachedBlob.MAX_LENGTH && shared.loop.isDelaying() ? shared : local;
   }
 
   /** Passes a part of the bytes to {@code listener}. */
@@ -231,7 +227,8 @@ public final class ReplicatedBlobClient implements BlobClient {
         meter.recordStart();
       }
       BlobWriter writer = isSmall ? queues.smallWriter : queues.largeWriter;
-      queues.loop.submitTask(() -> writer.writeBlob(data, this));
+      EpochRecord group = isSmall ? queues.directory.findGroup(listener.getKey()) : null;
+      queues.loop.submitTask(() -> writer.writeBlob(data, group, this));
     }
 
     @Override

@@ -1,92 +1,56 @@
 package dev.tessera.gateway.blob;
 
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.ClusterMap;
-import dev.tessera.protocol.cluster.Volume;
-import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.Futures;
-import dev.tessera.rpc.NodeRef;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.rpc.WireVersions;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up volumes and nodes in the latest cluster map. Confined to one scheduler. */
-final class VolumeDirectory {
+/** Where a process finds volumes, and the groups of keys. Its event loops share one index. */
+public final class VolumeDirectory {
+  /** From this version, a refill carries a blob, and a write tells each node what to cache. */
+  private static final int LOCAL_BLOBS_VERSION = WireVersions.VERSION_4;
+
   private final Supplier<ClusterMap> mapSupplier;
-  private final Supplier<CompletableFuture<Empty>> mapRefresher;
-  private final Map<Integer, Volume> volumes = new HashMap<>();
-  private final Set<Integer> deadNodeIds = new HashSet<>();
-  private final Map<Integer, NodeRef> replicas = new HashMap<>();
-  private final Map<Integer, String> zones = new HashMap<>();
-  private ClusterMap map = ClusterMap.EMPTY;
+  private final Function<ObjectKey, @Nullable EpochRecord> findOwner;
+  private volatile VolumeIndex index = new VolumeIndex(ClusterMap.EMPTY);
 
-  VolumeDirectory(
-      Supplier<ClusterMap> mapSupplier, Supplier<CompletableFuture<Empty>> mapRefresher) {
-    this.mapRefresher = mapRefresher;
+  /** Creates a directory that knows the group of no key. */
+  public VolumeDirectory(Supplier<ClusterMap> mapSupplier) {
+    this(mapSupplier, _ -> null);
+  }
+
+  /**
+   * Both arguments must be thread-safe.
+   *
+   * @param findOwner returns the newest known epoch of a key's group, or null
+   */
+  public VolumeDirectory(
+      Supplier<ClusterMap> mapSupplier, Function<ObjectKey, @Nullable EpochRecord> findOwner) {
     this.mapSupplier = mapSupplier;
+    this.findOwner = findOwner;
   }
 
-  ClusterMap getMap() {
+  /** Returns the index of the latest map. */
+  VolumeIndex getIndex() {
+    VolumeIndex current = index;
+    return current.getMap().version() == mapSupplier.get().version() ? current : updateIndex();
+  }
+
+  /** Returns the group on whose nodes a small blob of {@code key} belongs, or null. */
+  @Nullable EpochRecord findGroup(@Nullable ObjectKey key) {
+    return key != null && mapSupplier.get().allowsWireVersion(LOCAL_BLOBS_VERSION)
+        ? findOwner.apply(key)
+        : null;
+  }
+
+  private synchronized VolumeIndex updateIndex() {
     ClusterMap latest = mapSupplier.get();
-    if (latest.version() != map.version()) {
-      map = latest;
-      volumes.clear();
-      replicas.clear();
-      for (Volume volume : map.volumes()) {
-        volumes.put(volume.id(), volume);
-        volume.replicas().forEach(replica -> replicas.put(replica.id(), replica));
-      }
-      zones.clear();
-      map.nodes().forEach(node -> zones.put(node.ref().id(), node.zone()));
-      deadNodeIds.clear();
-      map.nodes().stream()
-          .filter(node -> !node.live())
-          .forEach(node -> deadNodeIds.add(node.ref().id()));
+    if (index.getMap().version() != latest.version()) {
+      index = new VolumeIndex(latest);
     }
-    return map;
-  }
-
-  /** Tries to fetch the latest map, and then runs {@code action}, also if that failed. */
-  void refreshMap(Runnable action) {
-    Futures.onComplete(mapRefresher.get(), _ -> action.run(), _ -> action.run());
-  }
-
-  /** Returns the replicas of a volume, or none if the map does not have it yet. */
-  List<NodeRef> getReplicas(int volumeId) {
-    getMap();
-    Volume volume = volumes.get(volumeId);
-    return volume == null ? List.of() : volume.replicas();
-  }
-
-  /** Returns the current address of a node, or null if it is not a replica of any volume. */
-  @Nullable NodeRef findReplica(int nodeId) {
-    getMap();
-    return replicas.get(nodeId);
-  }
-
-  /** Returns the zone of {@code node}, or an empty string if the map does not have the node. */
-  String getZone(NodeRef node) {
-    return zones.getOrDefault(node.id(), "");
-  }
-
-  /** Returns the nodes that are a replica of some volume. */
-  Collection<NodeRef> listReplicas() {
-    getMap();
-    return replicas.values();
-  }
-
-  /** Returns whether the coordinator has missed the node's heartbeats. This is only a hint. */
-  boolean isReportedDead(NodeRef node) {
-    return deadNodeIds.contains(node.id());
-  }
-
-  /** Returns the index of the replica that caches a batch and is therefore read first. */
-  static int getPreferredIndex(long batchId, List<NodeRef> replicas) {
-    return Math.floorMod(batchId, replicas.size());
+    return index;
   }
 }

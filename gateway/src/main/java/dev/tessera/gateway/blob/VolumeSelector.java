@@ -22,8 +22,6 @@ final class VolumeSelector {
    */
   record Target(Volume volume, List<NodeRef> nodes, int skippedNodeId) {}
 
-  private static final int REPLICA_COUNT = 3;
-
   /** Bounds the connections of one event loop in a large cluster. */
   private static final int MAX_TARGET_COUNT = 16;
 
@@ -61,6 +59,22 @@ final class VolumeSelector {
     seed = random.nextLong();
   }
 
+  /**
+   * Returns one of {@code localVolumes} whose replicas are all healthy and not slow, or else the
+   * result of {@link #selectTarget()}.
+   */
+  @Nullable Target selectTarget(List<Volume> localVolumes) {
+    int count = Math.min(localVolumes.size(), MAX_DRAW_COUNT);
+    int start = count > 1 ? random.nextInt(localVolumes.size()) : 0;
+    for (int step = 0; step < count; step++) {
+      Volume volume = localVolumes.get((start + step) % localVolumes.size());
+      if (!isRejected(volume) && areResponsive(volume.replicas())) {
+        return new Target(volume, volume.replicas(), 0);
+      }
+    }
+    return selectTarget();
+  }
+
   /** Returns one of the best targets, or null if no volume can store two copies. */
   @Nullable Target selectTarget() {
     refreshTargets();
@@ -83,13 +97,14 @@ final class VolumeSelector {
 
   /** Returns whether some writable volume has two healthy replicas outside {@code nodes}. */
   boolean canAvoid(List<NodeRef> nodes) {
-    return listWritableVolumes().stream()
+    return directory.getIndex().listWritableVolumes().stream()
+        .filter(volume -> !isRejected(volume))
         .anyMatch(volume ->
             volume.replicas().stream()
                     .filter(node -> health.getState(node) == PeerState.HEALTHY)
                     .filter(node -> !nodes.contains(node))
                     .count()
-                >= REPLICA_COUNT - 1);
+                >= VolumeIndex.REPLICA_COUNT - 1);
   }
 
   /** Avoids {@code volume} until the map has a newer membership of it. */
@@ -126,7 +141,7 @@ final class VolumeSelector {
     nextStateCheckMillis = scheduler.getMillis() + STATE_CHECK_PERIOD_MILLIS;
     Map<NodeRef, PeerState> previous = unhealthyNodes;
     unhealthyNodes = new HashMap<>();
-    for (NodeRef node : directory.listReplicas()) {
+    for (NodeRef node : directory.getIndex().listReplicas()) {
       PeerState state = health.getState(node);
       if (state != PeerState.HEALTHY) {
         unhealthyNodes.put(node, state);
@@ -135,16 +150,24 @@ final class VolumeSelector {
     return !unhealthyNodes.equals(previous);
   }
 
-  private List<Volume> listWritableVolumes() {
-    return directory.getMap().volumes().stream()
-        .filter(volume -> volume.writable() && volume.replicas().size() == REPLICA_COUNT)
-        .filter(volume ->
-            volume.membershipVersion() > rejectedMembershipVersions.getOrDefault(volume.id(), -1))
-        .toList();
+  private boolean isRejected(Volume volume) {
+    return volume.membershipVersion() <= rejectedMembershipVersions.getOrDefault(volume.id(), -1);
   }
 
+  private boolean areResponsive(List<NodeRef> nodes) {
+    for (NodeRef node : nodes) {
+      if (health.getState(node) != PeerState.HEALTHY
+          || health.getLatencies().isSlow(node)
+          || directory.getIndex().isReportedDead(node)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Visits the volumes from a random position, and only until it has enough ideal ones. */
   private void refreshTargets() {
-    long currentMapVersion = directory.getMap().version();
+    long currentMapVersion = directory.getIndex().getMap().version();
     long currentRotation = scheduler.getMillis() / ROTATION_MILLIS;
     if (!recordStates() && currentMapVersion == mapVersion && currentRotation == rotation) {
       return;
@@ -152,16 +175,25 @@ final class VolumeSelector {
     mapVersion = currentMapVersion;
     rotation = currentRotation;
 
-    List<Volume> volumes = listWritableVolumes();
-    full = !volumes.isEmpty();
+    List<Volume> volumes = directory.getIndex().listWritableVolumes();
+    int start = (int) (new SplittableRandom(seed + rotation).nextDouble() * volumes.size());
+    boolean hasFullVolume = false;
+    boolean hasOtherVolume = false;
     List<Target> best = new ArrayList<>();
     int lowestCost = Integer.MAX_VALUE;
-    for (Volume volume : volumes) {
+    for (int step = 0;
+        step < volumes.size() && (lowestCost > 0 || best.size() < MAX_TARGET_COUNT);
+        step++) {
+      Volume volume = volumes.get((start + step) % volumes.size());
+      if (isRejected(volume)) {
+        continue;
+      }
       List<NodeRef> nodes = new ArrayList<>(volume.replicas());
       nodes.sort(Comparator.comparing(this::getRecordedState));
       PeerState second = getRecordedState(nodes.get(1));
       PeerState worst = getRecordedState(nodes.get(2));
-      full &= worst == PeerState.FULL;
+      hasFullVolume |= worst == PeerState.FULL;
+      hasOtherVolume |= worst != PeerState.FULL;
       if (worst == PeerState.FULL || second == PeerState.FAILING) {
         continue;
       }
@@ -170,19 +202,19 @@ final class VolumeSelector {
         lowestCost = cost;
         best.clear();
       }
-      if (cost == lowestCost) {
+      if (cost == lowestCost && best.size() < MAX_TARGET_COUNT) {
         int skippedNodeId = worst == second ? 0 : nodes.removeLast().id();
         best.add(new Target(volume, nodes, skippedNodeId));
       }
     }
-    long multiplier = new SplittableRandom(seed + rotation).nextLong() | 1;
-    best.sort(Comparator.comparingLong(target -> target.volume().id() * multiplier));
-    targets = List.copyOf(best.subList(0, Math.min(best.size(), MAX_TARGET_COUNT)));
+    full = hasFullVolume && !hasOtherVolume;
+    targets = best;
   }
 
   /** Orders volumes by their second-best replica, then their worst, then the coordinator's hint. */
   private int computeCost(Volume volume, PeerState second, PeerState worst) {
-    int deadHint = volume.replicas().stream().anyMatch(directory::isReportedDead) ? 1 : 0;
+    int deadHint =
+        volume.replicas().stream().anyMatch(directory.getIndex()::isReportedDead) ? 1 : 0;
     int secondRank =
         switch (second) {
           case HEALTHY -> 0;

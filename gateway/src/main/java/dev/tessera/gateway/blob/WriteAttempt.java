@@ -35,6 +35,10 @@ final class WriteAttempt {
   private final long batchId;
   private final int generation;
   private final int[] lengths;
+
+  /** For each blob, the node that sends it with refills if that node stores it, or 0. */
+  private final int[] leaderIds;
+
   private final ByteBuf payload;
   private final List<BlobRef> blobs = new ArrayList<>();
   private final List<NodeRef> waitingNodes;
@@ -58,11 +62,13 @@ final class WriteAttempt {
       Target target,
       long batchId,
       List<ByteBuf> contents,
+      int[] leaderIds,
       long timeoutMillis) {
     this.timeoutMillis = timeoutMillis;
     this.context = context;
     this.target = target;
     this.batchId = batchId;
+    this.leaderIds = leaderIds;
     generation = context.uploadGeneration().get();
     waitingNodes = new ArrayList<>(target.nodes());
     startMillis = context.getScheduler().getMillis();
@@ -104,20 +110,21 @@ final class WriteAttempt {
     }
     Volume volume = target.volume();
     boolean small = blobs.getFirst().isSmall();
-    NodeRef preferred =
-        volume.replicas().get(VolumeDirectory.getPreferredIndex(batchId, volume.replicas()));
+    long cachedSlots = small ? selectCachedSlots(node) : 0;
+    boolean cachesAll = Long.bitCount(cachedSlots) == lengths.length;
     WriteBlobs request =
         new WriteBlobs(
             node.id(),
             volume.id(),
             volume.membershipVersion(),
             target.skippedNodeId(),
-            small && node.equals(preferred),
+            cachesAll,
             generation,
             batchId,
             lengths,
             payload,
-            small && context.loop().getPolicy().getDelayNanos() > 0);
+            small && context.loop().getPolicy().getDelayNanos() > 0,
+            cachesAll ? 0 : cachedSlots);
     var method = small ? BlobRpc.WRITE_SMALL_BLOBS : BlobRpc.WRITE_LARGE_BLOBS;
     CompletableFuture<WriteResult> call =
         context.client().call(node.address(), method, request, timeoutMillis);
@@ -126,6 +133,21 @@ final class WriteAttempt {
         call,
         result -> handleResult(node, result),
         failure -> handleFailure(node, failure, firstRequest));
+  }
+
+  /** Each blob is cached once: by the leader of its key's group, or by the preferred replica. */
+  private long selectCachedSlots(NodeRef node) {
+    List<NodeRef> replicas = target.volume().replicas();
+    NodeRef preferred = replicas.get(VolumeIndex.getPreferredIndex(batchId, replicas));
+    long slots = 0;
+    for (int slot = 0; slot < leaderIds.length; slot++) {
+      int cachingId = preferred.id();
+      for (NodeRef replica : replicas) {
+        cachingId = replica.id() == leaderIds[slot] ? replica.id() : cachingId;
+      }
+      slots |= cachingId == node.id() ? 1L << slot : 0;
+    }
+    return slots;
   }
 
   private void handleResult(NodeRef node, WriteResult result) {

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 record WriteContext(
     BatchLoop loop,
     RpcClient client,
+    VolumeDirectory directory,
     WriteTargets health,
     VolumeSelector selector,
     AtomicInteger uploadGeneration) {

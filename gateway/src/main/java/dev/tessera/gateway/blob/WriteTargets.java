@@ -83,9 +83,9 @@ final class WriteTargets {
    * failed write for each of its nodes.
    */
   void probeZone(NodeRef node) {
-    String zone = directory.getZone(node);
-    directory.listReplicas().stream()
-        .filter(replica -> directory.getZone(replica).equals(zone))
+    String zone = directory.getIndex().getZone(node);
+    directory.getIndex().listReplicas().stream()
+        .filter(replica -> directory.getIndex().getZone(replica).equals(zone))
         .forEach(replica -> client.getFailureDetector().probePeer(replica.address()));
   }
 
@@ -94,7 +94,7 @@ final class WriteTargets {
   }
 
   private void probeDisk(int nodeId) {
-    NodeRef node = directory.findReplica(nodeId);
+    NodeRef node = directory.getIndex().findReplica(nodeId);
     if (node == null) {
       rejections.remove(nodeId);
       return;

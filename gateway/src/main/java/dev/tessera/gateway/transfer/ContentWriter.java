@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.gateway.blob.BlobWriteListener;
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.object.Content;
 import dev.tessera.protocol.object.ObjectChecksum;
@@ -39,6 +40,11 @@ public final class ContentWriter implements BlockReader.Upload {
 
   /** Follows one upload. Exactly one of the last two methods is called, and neither throws. */
   public interface Listener {
+    /** See {@link BlobWriteListener#getKey}. */
+    default @Nullable ObjectKey getKey() {
+      return null;
+    }
+
     /** Called once the source is finished. */
     Map<String, String> getTrailers();
 
@@ -283,6 +289,11 @@ public final class ContentWriter implements BlockReader.Upload {
       }
       priority.markStarted();
       return resources.blobs().writeBlob(data);
+    }
+
+    @Override
+    public @Nullable ObjectKey getKey() {
+      return listener.getKey();
     }
 
     @Override

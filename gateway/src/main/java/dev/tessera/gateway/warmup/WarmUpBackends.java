@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tessera.cache.BlobCache;
 import dev.tessera.gateway.blob.BlobQueues;
 import dev.tessera.gateway.blob.ReplicatedBlobClient;
+import dev.tessera.gateway.blob.VolumeDirectory;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.client.MetadataQueues;
@@ -63,7 +64,11 @@ final class WarmUpBackends implements AutoCloseable {
     BatchPolicy policy = new AlternatingPolicy();
     BatchLoop local = BatchLoop.createLocal(scheduler, policy, metrics);
     BatchLoop shared = BatchLoop.createShared(scheduler, policy, metrics);
-    MetadataCache cache = new MetadataCache(METADATA_CACHE_BYTES, Arena.ofAuto(), metrics);
+    BlobCache blobCache = new BlobCache(BLOB_CACHE_BYTES, Arena.ofAuto());
+    MetadataCache cache =
+        new MetadataCache(METADATA_CACHE_BYTES, blobCache, Arena.ofAuto(), metrics);
+    VolumeDirectory volumes =
+        new VolumeDirectory(() -> WarmUpCluster.MAP, key -> directory.getTable().findOwner(key));
     RandomGenerator random = new SplittableRandom();
     AtomicInteger uploadGeneration = new AtomicInteger();
     Function<BatchLoop, BlobQueues> createBlobQueues =
@@ -72,7 +77,7 @@ final class WarmUpBackends implements AutoCloseable {
                 loop,
                 client,
                 random,
-                () -> WarmUpCluster.MAP,
+                volumes,
                 () -> completedFuture(Empty.INSTANCE),
                 uploadGeneration,
                 metrics);
@@ -83,10 +88,7 @@ final class WarmUpBackends implements AutoCloseable {
             random,
             metrics),
         new ReplicatedBlobClient(
-            createBlobQueues.apply(local),
-            createBlobQueues.apply(shared),
-            new BlobCache(BLOB_CACHE_BYTES, Arena.ofAuto()),
-            metrics),
+            createBlobQueues.apply(local), createBlobQueues.apply(shared), blobCache, metrics),
         implementMethods(
             BucketRegistry.class,
             Map.of("getCachedBucket", _ -> bucket, "getFormerIds", _ -> List.of())),

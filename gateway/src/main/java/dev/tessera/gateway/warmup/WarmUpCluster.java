@@ -4,7 +4,9 @@ import dev.tessera.protocol.KeyHashes;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.Versions;
+import dev.tessera.protocol.blob.AttachedBlob;
 import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
@@ -34,6 +36,8 @@ import dev.tessera.rpc.Scheduler;
 import dev.tessera.rpc.WireVersions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -126,9 +130,7 @@ final class WarmUpCluster implements RpcClient {
       case MetadataRpc.ConfirmRequest confirmation ->
           new MetadataRpc.ConfirmResponse(
               Collections.nCopies(confirmation.epochs().size(), MetadataRpc.EpochStatus.OPEN));
-      case MetadataRpc.ReadRequest read ->
-          new MetadataRpc.ReadResponse(
-              version, read.queries().stream().map(this::runQuery).toList(), true);
+      case MetadataRpc.ReadRequest read -> refillEntries(read);
       case MetadataRpc.WriteCall(WriteRequest write, _) ->
           new WriteResult.Applied(
               ++version, write.mutations().stream().map(this::applyMutation).toList(), List.of());
@@ -156,6 +158,23 @@ final class WarmUpCluster implements RpcClient {
                 : markersByHash.getOrDefault(
                     request.hashes()[index * WitnessRpc.ValidateRequest.HASHES_PER_READ], 0L));
     return new WitnessRpc.ValidateResponse(version, markers, 0, version);
+  }
+
+  /** Every second requested blob is left to {@link #readBlobs}. */
+  private MetadataRpc.ReadResponse refillEntries(MetadataRpc.ReadRequest request) {
+    List<QueryResult> results = request.queries().stream().map(this::runQuery).toList();
+    List<MetadataRpc.ContentResult> contents = new ArrayList<>();
+    for (MetadataRpc.ContentQuery query : request.contentQueries()) {
+      BlobRef blob = query.request().selectBlob(results.get(query.queryIndex()));
+      if (blob != null && ThreadLocalRandom.current().nextBoolean()) {
+        ByteBuf encoded = readBlobs(List.of(BlobRange.ofBlob(blob))).payload();
+        contents.add(
+            new MetadataRpc.ContentResult(
+                query.queryIndex(), new AttachedBlob(blob, ByteBufUtil.getBytes(encoded))));
+        encoded.release();
+      }
+    }
+    return new MetadataRpc.ReadResponse(version, results, true, contents);
   }
 
   private QueryResult runQuery(Query query) {

@@ -232,7 +232,7 @@ final class BlobCluster implements AutoCloseable {
                   loop,
                   client,
                   new SplittableRandom(random.nextLong()),
-                  mapSupplier,
+                  new VolumeDirectory(mapSupplier),
                   () ->
                       CompletableFuture.runAsync(refreshMap, loop.getScheduler())
                           .thenApply(_ -> Empty.INSTANCE),

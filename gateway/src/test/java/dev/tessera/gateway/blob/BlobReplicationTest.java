@@ -125,7 +125,7 @@ class BlobReplicationTest extends BlobClusterFixture {
     BlobRef cachedBlob = cached.keySet().iterator().next();
     List<NodeRef> replicas = cluster.getMap().volumes().getFirst().replicas();
     NodeRef preferred =
-        replicas.get(VolumeDirectory.getPreferredIndex(cachedBlob.getBatchId(), replicas));
+        replicas.get(VolumeIndex.getPreferredIndex(cachedBlob.getBatchId(), replicas));
     // With one replica in the map, both reads are in one batch.
     ClusterMap map =
         new ClusterMap(
@@ -290,7 +290,8 @@ class BlobReplicationTest extends BlobClusterFixture {
                     7,
                     new int[] {length},
                     Unpooled.wrappedBuffer(new byte[14]),
-                    false));
+                    false,
+                    0));
     assertThatThrownBy(() -> writeZeros.accept(1, 10)).hasMessageContaining("Wrong checksum");
     for (int length : new int[] {0, -1, 11, Integer.MAX_VALUE, Integer.MIN_VALUE}) {
       assertThatThrownBy(() -> writeZeros.accept(1, length)).hasMessageContaining("Invalid length");

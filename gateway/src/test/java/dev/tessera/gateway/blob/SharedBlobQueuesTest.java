@@ -70,7 +70,7 @@ class SharedBlobQueuesTest {
         loop,
         client,
         new SplittableRandom(1),
-        () -> MAP,
+        new VolumeDirectory(() -> MAP),
         () -> completedFuture(Empty.INSTANCE),
         uploadGeneration,
         metrics);

@@ -49,7 +49,7 @@ class SlowNodeTest implements RpcClient {
           BatchLoop.createLocal(scheduler, FixedBatchPolicy.IDLE, metrics),
           this,
           random.split(),
-          () -> MAP,
+          new VolumeDirectory(() -> MAP),
           () -> completedFuture(Empty.INSTANCE),
           new AtomicInteger(),
           metrics);

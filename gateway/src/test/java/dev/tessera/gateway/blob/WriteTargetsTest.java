@@ -1,13 +1,11 @@
 package dev.tessera.gateway.blob;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.gateway.hedge.HedgePolicy;
 import dev.tessera.gateway.hedge.PeerState;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.Volume;
-import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.FailureDetector;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
@@ -29,8 +27,7 @@ class WriteTargetsTest implements RpcClient {
     VirtualScheduler scheduler = new VirtualScheduler();
     ClusterMap map =
         new ClusterMap(1, List.of(), List.of(), List.of(new Volume(1, 1, nodes, true)));
-    VolumeDirectory directory =
-        new VolumeDirectory(() -> map, () -> completedFuture(Empty.INSTANCE));
+    VolumeDirectory directory = new VolumeDirectory(() -> map);
     WriteTargets health = new WriteTargets(scheduler, this, directory);
     VolumeSelector selector =
         new VolumeSelector(scheduler, directory, health, new SplittableRandom(1));

@@ -53,7 +53,7 @@ class ZoneLossTest implements RpcClient {
           BatchLoop.createLocal(scheduler, FixedBatchPolicy.IDLE, metrics),
           detector.monitorClient(this),
           new SplittableRandom(1),
-          () -> map,
+          new VolumeDirectory(() -> map),
           () -> completedFuture(Empty.INSTANCE),
           new AtomicInteger(),
           metrics);

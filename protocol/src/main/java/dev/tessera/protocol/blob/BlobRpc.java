@@ -91,6 +91,8 @@ public final class BlobRpc {
    * @param payload the {@link BlobRange} encoding of each blob
    * @param deferrable whether the sender has so many clients that a few more milliseconds do not
    *     lower its throughput
+   * @param cachedSlots a bit for each blob that the receiver caches even without {@code cache}; 0
+   *     before wire version 4
    */
   public record WriteBlobs(
       int nodeId,
@@ -102,7 +104,8 @@ public final class BlobRpc {
       long batchId,
       int[] lengths,
       ByteBuf payload,
-      boolean deferrable) {}
+      boolean deferrable,
+      long cachedSlots) {}
 
   /** The outcome of a write. The order is part of the wire format. */
   public enum WriteStatus {

@@ -2,6 +2,7 @@ package dev.tessera.protocol.metadata;
 
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.AttachedBlob;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.object.VersionInfo;
 import dev.tessera.rpc.Empty;
@@ -80,6 +81,7 @@ public final class MetadataRpc {
    * @param sampledKeys a sample of the sender's recent reads of this group, cache hits included
    * @param unvalidatedReadCount the sender's reads since its last request that needed no marker; 0
    *     before wire version 4
+   * @param contentQueries ascending by index; empty before wire version 4
    */
   public record ReadRequest(
       int groupId,
@@ -87,7 +89,14 @@ public final class MetadataRpc {
       long maxWaitMillis,
       int epoch,
       List<ObjectKey> sampledKeys,
-      int unvalidatedReadCount) {}
+      int unvalidatedReadCount,
+      List<ContentQuery> contentQueries) {}
+
+  /** Asks for the blob of the object that the query with {@code queryIndex} finds. */
+  public record ContentQuery(int queryIndex, ContentRequest request) {}
+
+  /** The blob of the object that the query with {@code queryIndex} has found. */
+  public record ContentResult(int queryIndex, AttachedBlob blob) {}
 
   /**
    * The results in query order, and the version of the snapshot.
@@ -95,8 +104,14 @@ public final class MetadataRpc {
    * @param results from wire version 3, only as many as fit a response, and at least one
    * @param fromLeader whether the replica led the requested epoch when the request arrived, and the
    *     snapshot is of that epoch
+   * @param contents those of the requested blobs that the node has, ascending by index
    */
-  public record ReadResponse(long asOf, List<QueryResult> results, boolean fromLeader) {}
+  public record ReadResponse(
+      long asOf, List<QueryResult> results, boolean fromLeader, List<ContentResult> contents) {
+    public ReadResponse(long asOf, List<QueryResult> results, boolean fromLeader) {
+      this(asOf, results, fromLeader, List.of());
+    }
+  }
 
   /** The results, and the group's latest outgoing move, which may explain a {@code WrongRange}. */
   public record LinearizableResponse(ReadResponse reads, @Nullable RangeMove lastMove) {}

@@ -69,6 +69,12 @@ public final class RoutingTable {
     return entry != null && key.isBefore(entry.getValue().getEnd()) ? entry.getValue() : null;
   }
 
+  /** Returns the epoch of the group that owns {@code key}, or null. */
+  public @Nullable EpochRecord findOwner(ObjectKey key) {
+    Route route = findRoute(key);
+    return route == null ? null : route.record();
+  }
+
   /** Returns parts that tile {@code range}, cut at the start of each route. */
   public List<KeyRange> splitRange(KeyRange range) {
     List<KeyRange> parts = new ArrayList<>();

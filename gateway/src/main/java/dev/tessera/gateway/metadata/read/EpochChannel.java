@@ -36,6 +36,8 @@ final class EpochChannel {
   /** From this version, a refill tells the leader of the reads that its witness has not counted. */
   private static final int UNVALIDATED_READS_VERSION = WireVersions.VERSION_4;
 
+  private static final int ATTACHED_BLOBS_VERSION = WireVersions.VERSION_4;
+
   private static final BatchQueue.Kind VALIDATIONS =
       new BatchQueue.Kind("validations", /* hasWrites= */ false, 4_096, 2);
 
@@ -99,6 +101,10 @@ final class EpochChannel {
 
   EpochRecord getRecord() {
     return record;
+  }
+
+  boolean canAttachBlobs() {
+    return calls.getDirectory().allowsWireVersion(ATTACHED_BLOBS_VERSION);
   }
 
   void requestValidation(EpochReader reader) {
@@ -240,7 +246,14 @@ final class EpochChannel {
     Collections.rotate(replicas.subList(1, replicas.size()), 1);
     QueryBatch<EpochReader> batch = new QueryBatch<>(readers, reader -> reader.query);
     ReadRequest request =
-        batch.createRequest(groupId, record.epoch(), sampler.takeKeys(), unvalidatedReadCount);
+        batch.createRequest(
+            groupId,
+            record.epoch(),
+            sampler.takeKeys(),
+            unvalidatedReadCount,
+            canAttachBlobs()
+                ? batch.listContentQueries(reader -> reader.contentRequest)
+                : List.of());
     unvalidatedReadCount = 0;
     CompletableFuture<ReadResponse> call =
         policy.callAnyNode(
@@ -271,12 +284,15 @@ final class EpochChannel {
     }
     return batch.distributeResults(
         response,
-        (reader, entry, isFirstReader) ->
+        (reader, entry, blob, isFirstReader) ->
             loop.deliverResult(
                 reader.executor,
                 () -> {
                   if (fromLeader && isFirstReader) {
                     cache.putEntry(reader.query, groupId, entry);
+                  }
+                  if (blob != null && reader.contentRequest != null) {
+                    cache.putBlob(blob);
                   }
                   reader.onRefilled(entry, fromLeader);
                 }));

@@ -1,10 +1,12 @@
 package dev.tessera.gateway.metadata.read;
 
 import dev.tessera.protocol.KeyHashes;
+import dev.tessera.protocol.metadata.ContentRequest;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read that waits in an {@link EpochChannel}, which may be on another thread. Its callbacks run
@@ -13,6 +15,10 @@ import java.util.concurrent.Executor;
 abstract class EpochReader {
   final Query query;
   final Executor executor;
+
+  /** Asks for the object's blob with a refill. Set before the first request to the channel. */
+  @Nullable ContentRequest contentRequest;
+
   private final int primaryHash;
   private final int secondaryHash;
   private final int bucketHash;

@@ -1,7 +1,11 @@
 package dev.tessera.gateway.metadata.read;
 
+import dev.tessera.cache.BlobCache;
 import dev.tessera.cache.RingCache;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.AttachedBlob;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.ContentRequest;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.rpc.Codec;
@@ -35,12 +39,23 @@ public final class MetadataCache {
   /** Pages are large and often replaced, so they would evict the objects. */
   private final RingCache pages;
 
+  private final BlobCache blobs;
   private final ResultBudget resultBudget = new ResultBudget(Runtime.getRuntime().maxMemory() / 8);
   private final Counter hits;
   private final Counter misses;
 
-  /** Creates a cache that allocates up to {@code maxBytes} from {@code arena}. */
+  /** Like the other constructor, with a small blob cache that no blob client reads. */
   public MetadataCache(long maxBytes, Arena arena, MeterRegistry metrics) {
+    this(maxBytes, new BlobCache(maxBytes, arena), arena, metrics);
+  }
+
+  /**
+   * Creates a cache that allocates up to {@code maxBytes} from {@code arena}.
+   *
+   * @param blobs receives the blobs that come with refills
+   */
+  public MetadataCache(long maxBytes, BlobCache blobs, Arena arena, MeterRegistry metrics) {
+    this.blobs = blobs;
     this.objects = new RingCache(maxBytes / 4 * 3, OBJECT_BYTES_PER_INDEX_SLOT, arena);
     this.pages = new RingCache(maxBytes / 4, PAGE_BYTES_PER_INDEX_SLOT, arena);
     this.hits = metrics.counter("tessera.cache.hits");
@@ -107,6 +122,31 @@ public final class MetadataCache {
                   .putInt(GROUP_ID_OFFSET, groupId)
                   .rewind());
     }
+  }
+
+  /** Stores {@code attached} in the blob cache, unless it is corrupt. */
+  public void putBlob(AttachedBlob attached) {
+    ByteBuffer data = hasBlob(attached.blob()) ? null : attached.verifyData();
+    if (data != null) {
+      blobs.put(attached.blob(), data);
+    }
+  }
+
+  /** Returns whether the blob cache probably has {@code blob}. */
+  public boolean hasBlob(BlobRef blob) {
+    return blobs.isProbablyPresent(blob);
+  }
+
+  /** Returns the blob that {@code request} selects from the entry of an object, valid or not. */
+  @Nullable BlobRef findBlob(Query query, byte[] key, ContentRequest request) {
+    QueryResult result =
+        objects.read(
+            key,
+            value ->
+                value.remaining() > ContentRequest.MAX_RECORD_BYTES
+                    ? null
+                    : readResult(query, value.position(RESULT_OFFSET)));
+    return result == null ? null : request.selectBlob(result);
   }
 
   /** Returns the budget of the results that reads hold outside this cache. */

@@ -4,10 +4,12 @@ import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.ReadAbandonedException;
 import dev.tessera.gateway.metadata.ReadListener;
 import dev.tessera.gateway.trace.RequestTrace;
+import dev.tessera.protocol.metadata.ContentRequest;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
+import org.jspecify.annotations.Nullable;
 
 /** A client's read. A validated attempt and a hedge may run at once, and the first result wins. */
 final class PendingRead {
@@ -35,6 +37,10 @@ final class PendingRead {
 
   Query getQuery() {
     return query;
+  }
+
+  @Nullable ContentRequest getContentRequest() {
+    return listener.getContentRequest();
   }
 
   long getDeadlineMillis() {

@@ -117,7 +117,11 @@ final class ReadIndexHedges {
     QueryBatch<Hedge> batch = new QueryBatch<>(hedges, Hedge::query);
     MetadataRpc.ReadRequest request =
         batch.createRequest(
-            groupId, record.epoch(), /* sampledKeys= */ List.of(), /* unvalidatedReadCount= */ 0);
+            groupId,
+            record.epoch(),
+            /* sampledKeys= */ List.of(),
+            /* unvalidatedReadCount= */ 0,
+            /* contentQueries= */ List.of());
     GroupCalls sender = senders.get();
     CompletableFuture<MetadataRpc.LinearizableResponse> call =
         sender
@@ -140,7 +144,7 @@ final class ReadIndexHedges {
           List<Hedge> unservedHedges =
               batch.distributeResults(
                   response.reads(),
-                  (hedge, entry, isFirstReader) -> {
+                  (hedge, entry, _, isFirstReader) -> {
                     if (isFirstReader) {
                       cache.putEntry(hedge.query(), groupId, entry);
                     }

@@ -7,6 +7,8 @@ import dev.tessera.gateway.metadata.ReadListener;
 import dev.tessera.gateway.metadata.directory.GroupCalls;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
 import dev.tessera.gateway.metadata.directory.RoutingTable.Route;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.ContentRequest;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
@@ -146,13 +148,31 @@ public final class ValidatedReads {
     }
 
     void start() {
-      if (cache.isProbablyPresent(query, cacheKey)) {
+      contentRequest = read.getContentRequest();
+      if (cache.isProbablyPresent(query, cacheKey) && !lacksBlob()) {
         read.traceNode(channel.getRecord().witness().node());
         channel.requestValidation(this);
       } else {
         markMissed();
         channel.requestMissingEntry(this);
       }
+    }
+
+    /**
+     * Returns whether the blob of the cached object is needed and not cached. A refill then takes
+     * one round trip, and a validation would take a second one for the blob.
+     */
+    private boolean lacksBlob() {
+      ContentRequest request = contentRequest;
+      BlobRef blob = request == null ? null : cache.findBlob(query, cacheKey, request);
+      if (request == null || blob == null) {
+        return false;
+      }
+      if (cache.hasBlob(blob)) {
+        contentRequest = request.withKnownBlob(blob);
+        return false;
+      }
+      return channel.canAttachBlobs();
     }
 
     @Override

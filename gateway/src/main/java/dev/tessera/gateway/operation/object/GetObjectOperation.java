@@ -14,6 +14,7 @@ import dev.tessera.gateway.trace.Stage;
 import dev.tessera.gateway.transfer.Download;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
+import dev.tessera.protocol.metadata.ContentRequest;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
@@ -85,6 +86,23 @@ public final class GetObjectOperation extends ReadOperation
         onReadFailed(defect);
       }
     }
+  }
+
+  @Override
+  public @Nullable ContentRequest getContentRequest() {
+    if (request.operation != Operation.GET_OBJECT) {
+      return null;
+    }
+    String cachedTag = preconditions.ifNoneMatch();
+    if (cachedTag != null) {
+      // Most conditional reads get 304. Only a single strong tag can show otherwise in advance.
+      boolean isSingleTag =
+          cachedTag.indexOf(',') < 0 && !cachedTag.startsWith("W/") && !cachedTag.equals("*");
+      return isSingleTag
+          ? ContentRequest.unlessEtagMatches(Preconditions.unquote(cachedTag))
+          : null;
+    }
+    return preconditions.ifModifiedSince() == null ? ContentRequest.UNCONDITIONAL : null;
   }
 
   @Override

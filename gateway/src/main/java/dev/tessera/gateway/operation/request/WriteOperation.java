@@ -93,6 +93,11 @@ public abstract class WriteOperation extends BucketOperation implements WriteLis
     readInput();
   }
 
+  /** Returns null until the bucket is known. */
+  public final @Nullable ObjectKey getKey() {
+    return key;
+  }
+
   /** Notes that the write waits only for the cluster from now on. */
   protected final void beginClusterWait() {
     if (permit != null) {

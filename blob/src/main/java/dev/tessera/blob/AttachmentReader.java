@@ -1,0 +1,143 @@
+package dev.tessera.blob;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.blob.node.Peers;
+import dev.tessera.blob.store.BlobStore;
+import dev.tessera.cache.BlobCache;
+import dev.tessera.protocol.blob.AttachedBlob;
+import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
+import dev.tessera.protocol.blob.LocalBlobs;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.rpc.Futures;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the small blobs that travel with refills. A blob from the disk enters the cache, because
+ * this node is asked for it again while it leads the key's group.
+ */
+final class AttachmentReader implements LocalBlobs {
+  /**
+   * The other refills of a batch wait this long at most. While a read is overdue, no batch waits.
+   */
+  private static final long MAX_DISK_WAIT_MILLIS = 3;
+
+  /** Bounds the queue of the pool, and so the heap of the responses that wait for it. */
+  private static final int MAX_PENDING_READ_COUNT = 1_024;
+
+  private final Peers peers;
+  private final BlobStore store;
+  private final BlobCache cache;
+  private final Executor pool;
+  private final DiskWaitTimer diskWaits;
+  private final AtomicInteger pendingCount = new AtomicInteger();
+  private final Counter cacheCounter;
+  private final Counter diskCounter;
+  private volatile OwnVolumes ownVolumes = new OwnVolumes(-1, Set.of());
+
+  private record OwnVolumes(long mapVersion, Set<Integer> volumeIds) {}
+
+  AttachmentReader(
+      Peers peers, BlobStore store, BlobCache cache, Executor pool, MeterRegistry metrics) {
+    this.peers = peers;
+    this.store = store;
+    this.cache = cache;
+    this.pool = pool;
+    diskWaits = new DiskWaitTimer(peers.scheduler(), MAX_DISK_WAIT_MILLIS);
+    cacheCounter = metrics.counter("tessera.blob.reads", "source", "cache");
+    diskCounter = metrics.counter("tessera.blob.reads", "source", "disk");
+  }
+
+  @Override
+  public CompletableFuture<List<@Nullable AttachedBlob>> readBlobs(List<BlobRef> blobs) {
+    AtomicReferenceArray<@Nullable AttachedBlob> results = new AtomicReferenceArray<>(blobs.size());
+    List<Integer> missIndexes = new ArrayList<>();
+    Set<Integer> volumeIds = getOwnVolumeIds();
+    int hitCount = 0;
+    for (int index = 0; index < blobs.size(); index++) {
+      BlobRef blob = blobs.get(index);
+      if (volumeIds.contains(blob.volumeId())) {
+        AttachedBlob cached = readCache(blob);
+        if (cached == null) {
+          missIndexes.add(index);
+        } else {
+          results.setPlain(index, cached);
+          hitCount++;
+        }
+      }
+    }
+    cacheCounter.increment(hitCount);
+    if (missIndexes.isEmpty()
+        || diskWaits.hasOverdueRead()
+        || pendingCount.get() >= MAX_PENDING_READ_COUNT) {
+      return completedFuture(copyResults(results));
+    }
+    List<CompletableFuture<?>> tasks = new ArrayList<>();
+    for (int start = 0; start < missIndexes.size(); start += ReadHandler.RANGES_PER_TASK) {
+      List<Integer> part =
+          missIndexes.subList(
+              start, Math.min(missIndexes.size(), start + ReadHandler.RANGES_PER_TASK));
+      Runnable readPart =
+          () -> part.forEach(index -> results.set(index, readDisk(blobs.get(index))));
+      pendingCount.addAndGet(part.size());
+      tasks.add(
+          Futures.startOperation(() -> CompletableFuture.runAsync(readPart, pool))
+              .whenComplete((_, _) -> pendingCount.addAndGet(-part.size())));
+    }
+    return diskWaits
+        .awaitRead(CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new)))
+        .thenApply(_ -> copyResults(results));
+  }
+
+  private @Nullable AttachedBlob readCache(BlobRef blob) {
+    if (!cache.isProbablyPresent(blob)) {
+      return null;
+    }
+    byte[] encoded = new byte[BlobRange.computeEncodedLength(blob.length())];
+    return cache.get(blob, 0, ByteBuffer.wrap(encoded)) ? new AttachedBlob(blob, encoded) : null;
+  }
+
+  private @Nullable AttachedBlob readDisk(BlobRef blob) {
+    byte[] encoded = new byte[BlobRange.computeEncodedLength(blob.length())];
+    diskCounter.increment();
+    if (store.readRange(BlobRange.ofBlob(blob), ByteBuffer.wrap(encoded)) != ReadStatus.FOUND) {
+      return null;
+    }
+    cache.put(blob, ByteBuffer.wrap(encoded));
+    return new AttachedBlob(blob, encoded);
+  }
+
+  private Set<Integer> getOwnVolumeIds() {
+    ClusterMap map = peers.getMap();
+    OwnVolumes current = ownVolumes;
+    if (current.mapVersion() != map.version()) {
+      Set<Integer> volumeIds = new HashSet<>();
+      map.volumes().stream().filter(peers::isReplica).forEach(volume -> volumeIds.add(volume.id()));
+      current = new OwnVolumes(map.version(), volumeIds);
+      ownVolumes = current;
+    }
+    return current.volumeIds();
+  }
+
+  private static List<@Nullable AttachedBlob> copyResults(
+      AtomicReferenceArray<@Nullable AttachedBlob> results) {
+    List<@Nullable AttachedBlob> copy = new ArrayList<>(results.length());
+    for (int index = 0; index < results.length(); index++) {
+      copy.add(results.get(index));
+    }
+    return copy;
+  }
+}
