@@ -29,7 +29,7 @@ final class PeerIndex {
     BatchKey key = BatchKey.of(blob);
     if (!isExhausted && page.ceilingKey(key) == null) {
       page.clear();
-      ListBatches request = new ListBatches(peer.id(), volume.membershipVersion(), key);
+      ListBatches request = new ListBatches(peer.id(), volume.membershipVersion(), key, null);
       peers
           .callNode(peer, RepairRpc.LIST_BATCHES, request)
           .batches()

@@ -2,11 +2,13 @@ package dev.tessera.blob.repair;
 
 import dev.tessera.blob.store.BatchKey;
 import dev.tessera.blob.store.BatchSummary;
+import dev.tessera.blob.store.DigestPage;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The procedures between the replicas of a volume. */
 public final class RepairRpc {
@@ -47,11 +49,17 @@ public final class RepairRpc {
    */
   public record OfferResult(int missingCount, List<BlobRef> deletedBlobs) {}
 
-  /** Asks the node with {@code nodeId} for the batches of a volume from {@code start} on. */
-  public record ListBatches(int nodeId, int membershipVersion, BatchKey start) {}
+  /**
+   * Asks the node with {@code nodeId} for the batches of a volume from {@code start} on.
+   *
+   * @param digests from wire version 4: the sender's buckets, which the response omits if they are
+   *     equal, and at whose end it ends
+   */
+  public record ListBatches(
+      int nodeId, int membershipVersion, BatchKey start, @Nullable DigestPage digests) {}
 
   /**
-   * Batches in key order. Empty at the end of the volume.
+   * Batches in key order. Empty at the end of the requested range.
    *
    * @param retainedBlobs their deleted blobs that downloads still need
    */

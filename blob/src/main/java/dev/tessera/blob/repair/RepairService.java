@@ -61,7 +61,8 @@ public final class RepairService {
     danglingReferences = new DanglingReferences();
     conflicts = new TombstoneConflicts(store.getIndex());
     copyFinder = new CopyFinder(peers, store, schedule);
-    synchronizer = new VolumeSynchronizer(peers, store.getIndex(), leases, copier, conflicts);
+    synchronizer =
+        new VolumeSynchronizer(peers, store.getIndex(), leases, copier, conflicts, metrics);
     repairer =
         new CorruptionRepairer(peers, store, conflicts, schedule, copier, danglingReferences);
     checker = new SegmentChecker(store);
@@ -107,6 +108,8 @@ public final class RepairService {
     for (int index = 0; index < SYNC_THREAD_COUNT; index++) {
       scheduler.scheduleTask("sync-" + index, 0, POLL_MILLIS, this::runDuePasses);
     }
+    scheduler.scheduleTask(
+        "digests", 0, DigestBuilder.PAUSE_MILLIS, new DigestBuilder(store.getIndex()));
     scheduler.scheduleTask("check", 0, SEGMENT_CHECK_INTERVAL_MILLIS, checker::checkSegments);
     scheduler.scheduleTask(
         "repair", REPAIR_INTERVAL_MILLIS, REPAIR_INTERVAL_MILLIS, repairer::repairBlobs);

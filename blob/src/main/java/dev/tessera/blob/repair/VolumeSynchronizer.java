@@ -1,5 +1,7 @@
 package dev.tessera.blob.repair;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.repair.RepairRpc.BatchPage;
@@ -9,9 +11,13 @@ import dev.tessera.blob.repair.SyncSchedule.Pass;
 import dev.tessera.blob.store.BatchKey;
 import dev.tessera.blob.store.BatchSummary;
 import dev.tessera.blob.store.BlobIndex;
+import dev.tessera.blob.store.DigestPage;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.WireVersions;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -25,10 +31,12 @@ import org.slf4j.LoggerFactory;
  * Merges a peer's index of a volume into this node's: copies the blobs that are absent here, and
  * adopts the peer's tombstones, so that a replica which missed a deletion does not spread garbage.
  * A deleted blob is copied only while both nodes retain it for a download. The tombstone of a blob
- * that this node stores is left to {@link TombstoneConflicts}.
+ * that this node stores is left to {@link TombstoneConflicts}. The peer omits the buckets in which
+ * both have the same live blobs.
  */
 final class VolumeSynchronizer {
   private static final int BATCHES_PER_PAGE = 1024;
+  private static final int DIGESTS_PER_PAGE = 512;
   private static final Logger LOG = LoggerFactory.getLogger(VolumeSynchronizer.class);
 
   private final Peers peers;
@@ -36,6 +44,7 @@ final class VolumeSynchronizer {
   private final Leases leases;
   private final BlobCopier copier;
   private final TombstoneConflicts conflicts;
+  private final Counter listedCounter;
 
   /** The membership versions whose fence is durable, so that only a pass's first page syncs. */
   private final Map<Integer, Integer> durableVersionsByVolumeId = new ConcurrentHashMap<>();
@@ -45,12 +54,14 @@ final class VolumeSynchronizer {
       BlobIndex index,
       Leases leases,
       BlobCopier copier,
-      TombstoneConflicts conflicts) {
+      TombstoneConflicts conflicts,
+      MeterRegistry metrics) {
     this.peers = peers;
     this.index = index;
     this.leases = leases;
     this.copier = copier;
     this.conflicts = conflicts;
+    listedCounter = metrics.counter("tessera.blob.listed.rows");
   }
 
   /** Serves a peer's pass. After this, no write under an older membership is acknowledged here. */
@@ -62,7 +73,15 @@ final class VolumeSynchronizer {
       index.syncUpdates();
       durableVersionsByVolumeId.merge(volumeId, request.membershipVersion(), Math::max);
     }
-    List<BatchSummary> batches = index.listBatches(request.start(), BATCHES_PER_PAGE);
+    List<BatchSummary> batches =
+        index
+            .getDigests()
+            .listDifferingBatches(
+                request.start(),
+                requireNonNullElse(request.digests(), DigestPage.EMPTY),
+                leases::isRetained,
+                BATCHES_PER_PAGE);
+    listedCounter.increment(batches.size());
     // This check follows the scan, because under a newer membership rows may have been discarded.
     int knownVersion = index.getVolume(volumeId).membershipVersion();
     if (knownVersion > request.membershipVersion()) {
@@ -82,18 +101,19 @@ final class VolumeSynchronizer {
     boolean complete = true;
     BatchKey start = new BatchKey(pass.volume().id(), pass.fromGeneration(), 0);
     try {
-      while (true) {
+      while (start != null) {
+        DigestPage digests =
+            peers.getMap().allowsWireVersion(WireVersions.VERSION_4)
+                ? index.getDigests().listDigests(start, DIGESTS_PER_PAGE)
+                : null;
         ListBatches request =
-            new ListBatches(pass.peer().id(), pass.volume().membershipVersion(), start);
+            new ListBatches(pass.peer().id(), pass.volume().membershipVersion(), start, digests);
         BatchPage page = peers.callNode(pass.peer(), RepairRpc.LIST_BATCHES, request);
-        List<BatchSummary> batches = page.batches();
-        if (batches.isEmpty()) {
-          return complete ? Outcome.COMPLETE : Outcome.INCOMPLETE;
-        }
-        complete &= mergeBatches(pass.peer(), batches);
+        complete &= mergeBatches(pass.peer(), page.batches());
         copyRetainedBlobs(pass.peer(), page.retainedBlobs());
-        start = batches.getLast().key().getSuccessor();
+        start = requireNonNullElse(digests, DigestPage.EMPTY).findNextStart(page.batches());
       }
+      return complete ? Outcome.COMPLETE : Outcome.INCOMPLETE;
     } catch (RpcException failure) {
       LOG.debug("Cannot finish {}: {}", pass, failure.getMessage());
       return Outcome.PEER_UNAVAILABLE;

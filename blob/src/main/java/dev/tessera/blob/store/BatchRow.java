@@ -21,6 +21,8 @@ final class BatchRow {
   private long deletedSlots;
   private long corruptSlots;
   private long lostSlots;
+  private long originalLiveSlots;
+  private boolean wasEmpty = true;
 
   static BatchRow decode(byte @Nullable [] bytes) {
     BatchRow row = new BatchRow();
@@ -34,13 +36,15 @@ final class BatchRow {
             fields[index],
             new BlobLocation(fields[index + 1], fields[index + 2], fields[index + 3]));
       }
+      row.originalLiveSlots = row.getLiveSlots();
+      row.wasEmpty = false;
     }
     return row;
   }
 
   /** Returns the encoding, or null for a row without content. */
   byte @Nullable [] encode() {
-    if (storedSlots == 0 && deletedSlots == 0) {
+    if (isEmpty()) {
       return null;
     }
     int[] fields = new int[Long.bitCount(storedSlots) * FIELDS_PER_LOCATION];
@@ -68,6 +72,25 @@ final class BatchRow {
 
   long getStoredSlots() {
     return storedSlots;
+  }
+
+  /** Returns the slots that are stored and not deleted. */
+  long getLiveSlots() {
+    return storedSlots & ~deletedSlots;
+  }
+
+  /** Returns {@link #getLiveSlots} as it was decoded. */
+  long getOriginalLiveSlots() {
+    return originalLiveSlots;
+  }
+
+  boolean isEmpty() {
+    return storedSlots == 0 && deletedSlots == 0;
+  }
+
+  /** Returns whether the index had no such row when it was decoded. */
+  boolean wasEmpty() {
+    return wasEmpty;
   }
 
   long getDeletedSlots() {
@@ -108,7 +131,7 @@ final class BatchRow {
   }
 
   BatchSummary toSummary(BatchKey key) {
-    int[] lengths = new int[Long.SIZE - Long.numberOfLeadingZeros(storedSlots & ~deletedSlots)];
+    int[] lengths = new int[Long.SIZE - Long.numberOfLeadingZeros(getLiveSlots())];
     for (int slot = 0; slot < lengths.length; slot++) {
       BlobLocation location = locations[slot];
       lengths[slot] = location == null || isDeleted(slot) ? 0 : location.length();

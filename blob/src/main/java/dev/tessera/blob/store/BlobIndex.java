@@ -89,6 +89,7 @@ public final class BlobIndex implements AutoCloseable {
   private static final Codec<VolumeState> VOLUME_CODEC = Codec.of(VolumeState.class);
 
   private final IndexDatabase database;
+  private final IndexDigests digests;
   private final Map<Integer, SegmentState> segments = new ConcurrentHashMap<>();
   private final Map<Integer, VolumeState> volumes = new ConcurrentHashMap<>();
   private final Map<Property, Integer> properties = new ConcurrentHashMap<>();
@@ -119,9 +120,17 @@ public final class BlobIndex implements AutoCloseable {
           "Blob index directory=%s has formatVersion=%d, but this release reads up to %d"
               .formatted(directory, formatVersion, FORMAT_VERSION));
     }
+    digests = new IndexDigests(this, database);
     setProperty(Property.FORMAT_VERSION, FORMAT_VERSION);
     loadTable(IndexKeys.SEGMENT, SEGMENT_CODEC, this::publishSegment);
     loadTable(IndexKeys.VOLUME, VOLUME_CODEC, volume -> volumes.put(volume.id(), volume));
+    if (volumes.isEmpty()) {
+      digests.rebuildBuckets(BatchKey.MIN, MAX_ROWS_PER_UPDATE);
+    }
+  }
+
+  public IndexDigests getDigests() {
+    return digests;
   }
 
   private <T> void loadTable(byte table, Codec<T> codec, Consumer<T> consumer) {
@@ -546,7 +555,7 @@ public final class BlobIndex implements AutoCloseable {
     }
   }
 
-  private void applyUpdate(Consumer<IndexUpdate> action) {
+  void applyUpdate(Consumer<IndexUpdate> action) {
     lock.lock();
     try {
       IndexUpdate update = new IndexUpdate(this);
@@ -574,9 +583,12 @@ public final class BlobIndex implements AutoCloseable {
       update.volumes.forEach((id, volume) ->
           changes.add(
               new Change(IndexKeys.encodeId(IndexKeys.VOLUME, id), VOLUME_CODEC.encode(volume))));
+      update.digests.addRows(update.rows);
+      update.digests.encodeChanges(changes);
       if (!changes.isEmpty()) {
         database.write(changes);
       }
+      update.digests.publishChanges();
       update.segments.values().forEach(this::publishSegment);
       volumes.putAll(update.volumes);
     } finally {

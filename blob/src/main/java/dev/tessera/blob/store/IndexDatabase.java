@@ -206,6 +206,11 @@ final class IndexDatabase implements AutoCloseable {
     }
   }
 
+  /** See {@link WriteSequence#hasForeignWrites}. */
+  boolean hasForeignWrites() {
+    return writes.hasForeignWrites();
+  }
+
   void stopWaitingForSpace() {
     waitsForSpace = false;
   }
@@ -254,6 +259,18 @@ final class IndexDatabase implements AutoCloseable {
    */
   void scan(byte[] start, int prefixLength, BiPredicate<byte[], byte[]> visitor) {
     byte[] end = new ObjectKey(Arrays.copyOf(start, prefixLength)).getPrefixEnd().bytes();
+    scanRange(start, end, visitor);
+  }
+
+  /** Visits {@code range} of a table of batch keys, until {@code visitor} returns false. */
+  void scanBatches(byte table, DigestTable.KeyRange range, BiPredicate<BatchKey, byte[]> visitor) {
+    scanRange(
+        IndexKeys.encodeBatch(table, range.start()),
+        IndexKeys.encodeBatch(table, range.end()),
+        (key, value) -> visitor.test(IndexKeys.decodeBatch(key), value));
+  }
+
+  private void scanRange(byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
     try (Slice bound = new Slice(end);
         ReadOptions readOptions =
             new ReadOptions().setIterateUpperBound(bound).setFillCache(false);

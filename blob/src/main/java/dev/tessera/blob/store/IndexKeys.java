@@ -22,6 +22,12 @@ final class IndexKeys {
   /** Batch key, for each row with a deleted blob whose space is not reclaimed yet. */
   static final byte DEFERRED = 'D';
 
+  /** The first batch key of a bucket to its {@link Digest}. */
+  static final byte DIGEST = 'G';
+
+  /** The only row of its table: the batch key from which on no digest has been built yet. */
+  static final byte DIGEST_END = 'H';
+
   /** Number of a {@link BlobIndex.Property} to its value. */
   static final byte PROPERTY = 'P';
 
@@ -34,7 +40,7 @@ final class IndexKeys {
   /** Volume ID to {@link VolumeState}. */
   static final byte VOLUME = 'V';
 
-  /** A number of the {@link WriteSequence}, without a value. */
+  /** A number of the {@link WriteSequence}, to RocksDB's sequence number after that write. */
   static final byte WRITE = 'W';
 
   /** Batch key, for each row with a corrupt slot. */

@@ -26,10 +26,13 @@ final class IndexUpdate {
   /** For each volume, the lowest generation that a sweep must compare again. */
   final Map<Integer, Integer> unsweptGenerations = new HashMap<>();
 
+  final DigestUpdate digests;
+
   private final BlobIndex index;
 
   IndexUpdate(BlobIndex index) {
     this.index = index;
+    digests = index.getDigests().startUpdate();
   }
 
   /** Returns the row, which will be written with whatever changes are made to it. */

@@ -2,6 +2,7 @@ package dev.tessera.blob.store;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -20,10 +21,20 @@ import org.rocksdb.WriteOptions;
  * which the first write adds too. So a gap leaves a third row, or no row 0. Thread-safe.
  */
 final class WriteSequence {
+  private final boolean hasForeignWrites;
   private long lastNumber;
 
-  private WriteSequence(long lastNumber) {
+  private WriteSequence(long lastNumber, boolean hasForeignWrites) {
     this.lastNumber = lastNumber;
+    this.hasForeignWrites = hasForeignWrites;
+  }
+
+  /**
+   * Returns whether another program, such as 0.2.0, made the last write before this process. The
+   * row of each write holds RocksDB's sequence number after it, which any other write raises.
+   */
+  boolean hasForeignWrites() {
+    return hasForeignWrites;
   }
 
   /** Fails with {@code Corruption} if {@code database} lacks a write before its last one. */
@@ -38,14 +49,16 @@ final class WriteSequence {
       rows.status();
     }
     if (numbers.isEmpty()) {
-      return new WriteSequence(0);
+      return new WriteSequence(0, true);
     }
     if (numbers.size() != 2 || numbers.getFirst() != 0) {
       String message = "Writes are missing; the sequence has numbers=" + numbers;
       throw new RocksDBException(
           message, new Status(Status.Code.Corruption, Status.SubCode.None, message));
     }
-    return new WriteSequence(numbers.getLast());
+    byte[] stamp = database.get(encodeRow(numbers.getLast()));
+    return new WriteSequence(
+        numbers.getLast(), !Arrays.equals(stamp, encodeStamp(database.getLatestSequenceNumber())));
   }
 
   /** Writes {@code batch} with the next number. */
@@ -56,9 +69,15 @@ final class WriteSequence {
     } else {
       batch.delete(encodeRow(lastNumber));
     }
-    batch.put(encodeRow(lastNumber + 1), IndexUpdate.EMPTY_VALUE);
+    batch.put(
+        encodeRow(lastNumber + 1),
+        encodeStamp(database.getLatestSequenceNumber() + batch.count() + 1));
     database.write(options, batch);
     lastNumber++;
+  }
+
+  private static byte[] encodeStamp(long sequenceNumber) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(sequenceNumber).array();
   }
 
   private static byte[] encodeRow(long number) {

@@ -2,6 +2,7 @@ package dev.tessera.simulation.mutant;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tessera.blob.store.DigestSimulation;
 import dev.tessera.simulation.Scenario;
 import dev.tessera.simulation.Simulation;
 import dev.tessera.simulation.blob.ReconcilerSimulation;
@@ -92,6 +93,17 @@ final class MutatedBuild extends ClassLoader {
             loadClass(ReconcilerSimulation.class.getName())
                 .getMethod("findViolation", long.class)
                 .invoke(null, seed));
+  }
+
+  /** Like {@link #findViolation}, for the {@link DigestSimulation}. */
+  String findDigestViolation(List<Rule> removedRules, long seed, Path directory) {
+    return invokeSimulation(
+        removedRules,
+        seed,
+        () ->
+            loadClass(DigestSimulation.class.getName())
+                .getMethod("findViolation", long.class, Path.class)
+                .invoke(null, seed, directory));
   }
 
   private static String invokeSimulation(
