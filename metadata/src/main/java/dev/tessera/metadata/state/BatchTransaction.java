@@ -1,5 +1,7 @@
 package dev.tessera.metadata.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.metadata.state.row.BucketFence;
@@ -262,6 +264,10 @@ final class BatchTransaction {
     if (object != null && object.lock() != null && !fence.getSettings().lockEnabled()) {
       return MutationResult.of(MutationStatus.LOCK_NOT_ENABLED);
     }
+    // The replaced row would stay as a noncurrent version, and no two rows may share a blob.
+    if (condition.keepsContent() && fence.isVersioned()) {
+      return MutationResult.of(MutationStatus.CONTENT_REQUIRED);
+    }
     MutationStatus sourceStatus = versions.checkSource(mutation.key(), condition.source());
     if (sourceStatus != MutationStatus.OK) {
       return MutationResult.of(sourceStatus);
@@ -280,6 +286,9 @@ final class BatchTransaction {
     }
     long previousMillis =
         previous == null ? Long.MIN_VALUE : previous.summary().lastModifiedMillis();
+    if (object != null && condition.keepsContent()) {
+      return replaceMetadata(mutation.key(), requireNonNull(previous), object);
+    }
     ObjectRecord stored = object;
     if (raisesTimes && object != null && object.summary().lastModifiedMillis() < previousMillis) {
       stored = object.withLastModified(previousMillis);
@@ -289,6 +298,24 @@ final class BatchTransaction {
     }
     reportChange(
         new RecordChange.Version(mutation.key(), previous, stored, /* keepsContent= */ false));
+    return MutationResult.OK;
+  }
+
+  /**
+   * Stores {@code copy} with the content of {@code source}. The mutation names no blob, so neither
+   * the generation fence nor a rejection can affect those of {@code source}.
+   */
+  private MutationResult replaceMetadata(ObjectKey key, ObjectRecord source, ObjectRecord copy) {
+    if (!copy.content().blobs().isEmpty()) {
+      throw new IllegalStateException("A copy that keeps its content has blobs, at key=" + key);
+    }
+    long timeMillis =
+        Math.max(source.summary().lastModifiedMillis(), copy.summary().lastModifiedMillis());
+    ObjectRecord stored = copy.withContentOf(source).withLastModified(timeMillis);
+    objects.getSlot(key).setAdjustedObject(stored);
+    reportChange(
+        new RecordChange.Version(
+            key, source, stored, /* keepsContent= */ false, /* inheritsBlobs= */ true));
     return MutationResult.OK;
   }
 

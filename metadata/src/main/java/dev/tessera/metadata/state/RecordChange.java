@@ -30,21 +30,32 @@ public sealed interface RecordChange {
    * @param before null for a new version
    * @param after null for a removed version. Its {@code replacedMillis} may still rise.
    * @param keepsContent whether both are the same version, whose tags, lock or rank have changed
+   * @param inheritsBlobs whether {@code after} is a copy that replaces {@code before}, and takes
+   *     over its blobs
    */
   record Version(
       ObjectKey key,
       @Nullable ObjectRecord before,
       @Nullable ObjectRecord after,
-      boolean keepsContent)
+      boolean keepsContent,
+      boolean inheritsBlobs)
       implements RecordChange {
+    public Version(
+        ObjectKey key,
+        @Nullable ObjectRecord before,
+        @Nullable ObjectRecord after,
+        boolean keepsContent) {
+      this(key, before, after, keepsContent, false);
+    }
+
     @Override
     public List<BlobRef> getAddedBlobs() {
-      return after == null || keepsContent ? List.of() : after.content().blobs();
+      return after == null || keepsContent || inheritsBlobs ? List.of() : after.content().blobs();
     }
 
     @Override
     public List<BlobRef> getReleasedBlobs() {
-      return before == null || keepsContent ? List.of() : before.content().blobs();
+      return before == null || keepsContent || inheritsBlobs ? List.of() : before.content().blobs();
     }
   }
 

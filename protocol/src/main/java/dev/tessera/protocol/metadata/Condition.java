@@ -2,6 +2,7 @@ package dev.tessera.protocol.metadata;
 
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
+import dev.tessera.rpc.WireVersions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,13 @@ public record Condition(
    * A version of the written key that must be unchanged.
    *
    * @param versionId null for the current object
+   * @param keepsContent whether the new object takes over the content and the parts of that
+   *     version, which the mutation then omits. In a bucket with versions, the result is {@link
+   *     MutationStatus#CONTENT_REQUIRED}. Needs {@link #KEPT_CONTENT_VERSION}.
    */
-  public record Source(@Nullable VersionId versionId, long fingerprint) {
+  public record Source(@Nullable VersionId versionId, long fingerprint, boolean keepsContent) {
+    public static final int KEPT_CONTENT_VERSION = WireVersions.VERSION_4;
+
     /**
      * Covers only what a copy writes. The replicas of a cluster that was upgraded from wire version
      * 1 may differ in an object's time.
@@ -35,11 +41,15 @@ public record Condition(
               object.tags(),
               object.checksum(),
               null);
-      return new Source(versionId, copied.withLastModified(0).computeFingerprint());
+      return new Source(versionId, copied.withLastModified(0).computeFingerprint(), false);
     }
 
     public boolean matches(ObjectRecord object) {
-      return equals(of(versionId, object));
+      return fingerprint == of(versionId, object).fingerprint;
+    }
+
+    public Source withKeptContent() {
+      return new Source(versionId, fingerprint, true);
     }
   }
 
@@ -53,6 +63,11 @@ public record Condition(
 
   public Condition withSource(Source newSource) {
     return new Condition(ifMatch, ifAbsent, keepsVersions, newSource);
+  }
+
+  /** See {@link Source#keepsContent}. */
+  public boolean keepsContent() {
+    return source != null && source.keepsContent;
   }
 
   public Condition withKeptVersions() {

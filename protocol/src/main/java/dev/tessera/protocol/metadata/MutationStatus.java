@@ -37,5 +37,7 @@ public enum MutationStatus {
   /** An earlier attempt of the SDK call has applied, but its result does not fit this mutation. */
   CALL_APPLIED,
   /** A write that arrived later may have applied. The blobs remain usable. */
-  OVERTAKEN
+  OVERTAKEN,
+  /** The bucket has versions, so a copy cannot keep the content of its source. */
+  CONTENT_REQUIRED
 }

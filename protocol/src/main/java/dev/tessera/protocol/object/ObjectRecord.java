@@ -75,6 +75,20 @@ public record ObjectRecord(
         newSummary, content, headers, tags, checksum, multipart, version, lock, replacedMillis);
   }
 
+  /** Returns this object with the content and the parts of {@code other}. */
+  public ObjectRecord withContentOf(ObjectRecord other) {
+    return new ObjectRecord(
+        summary,
+        other.content,
+        headers,
+        tags,
+        checksum,
+        other.multipart,
+        version,
+        lock,
+        replacedMillis);
+  }
+
   public ObjectRecord withTags(List<Attribute> newTags) {
     return new ObjectRecord(
         summary, content, headers, newTags, checksum, multipart, version, lock, replacedMillis);

@@ -9,6 +9,7 @@ import dev.tessera.gateway.operation.attribute.StoredHeaders;
 import dev.tessera.gateway.operation.attribute.Tagging;
 import dev.tessera.gateway.operation.attribute.WriteConditions;
 import dev.tessera.gateway.operation.request.Authorizer;
+import dev.tessera.gateway.operation.request.ContentRequiredException;
 import dev.tessera.gateway.operation.request.Failures;
 import dev.tessera.gateway.operation.request.FutureWrites;
 import dev.tessera.gateway.operation.request.LockDocuments;
@@ -21,6 +22,7 @@ import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.ResponseDetails;
+import dev.tessera.protocol.object.ObjectChecksum;
 import dev.tessera.protocol.object.ObjectLock;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
@@ -47,7 +49,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** CopyObject and UploadPartCopy. A copy has its own blobs, so no blob ever has two owners. */
+/**
+ * CopyObject and UploadPartCopy. No blob ever has two owners, so a copy writes its own, unless it
+ * replaces the row of its source.
+ */
 public record Copies(Store store, MultipartUploads uploads) {
   private record Source(String bucket, String name, @Nullable VersionId versionId) {}
 
@@ -87,26 +92,53 @@ public record Copies(Store store, MultipartUploads uploads) {
                       ? addSourceCondition(requestedCondition, source, object)
                       : requestedCondition,
                   lock);
-          ChecksumAlgorithm algorithm =
-              requestedAlgorithm == null && object.checksum() != null
-                  ? Checksums.getAlgorithm(object.checksum())
-                  : requestedAlgorithm;
           VersionId sourceId = findVersionId(object);
-          return withSourceBytes(
-                  request,
-                  object,
-                  new ByteRange(0, object.summary().size()),
-                  bytes ->
-                      target.upload(
-                          store,
-                          request,
-                          new UploadOperation.Input(
-                              bytes,
-                              PayloadDigests.createUnchecked(algorithm),
-                              NewObject.LIMITS,
-                              sourceId)))
-              .thenApply(commit -> createCopyResponse(commit, sourceId));
+          CompletableFuture<FutureWrites.Commit> written =
+              inPlace && mayKeepContent(object, requestedAlgorithm)
+                  ? target
+                      .replaceMetadata(store, request, object)
+                      .exceptionallyCompose(failure ->
+                          Futures.unwrap(failure) instanceof ContentRequiredException
+                              ? copyContent(request, object, target, requestedAlgorithm)
+                              : failedFuture(failure))
+                  : copyContent(request, object, target, requestedAlgorithm);
+          return written.thenApply(commit -> createCopyResponse(commit, sourceId));
         });
+  }
+
+  /** Only the group knows whether versioning was enabled after {@code source} was written. */
+  private boolean mayKeepContent(
+      ObjectRecord source, @Nullable ChecksumAlgorithm requestedAlgorithm) {
+    ObjectChecksum checksum = source.checksum();
+    boolean keepsChecksum =
+        requestedAlgorithm == null
+            || (checksum != null && Checksums.getAlgorithm(checksum) == requestedAlgorithm);
+    return keepsChecksum
+        && source.version() == null
+        && !source.content().blobs().isEmpty()
+        && store.metadata().allowsWireVersion(Condition.Source.KEPT_CONTENT_VERSION);
+  }
+
+  private CompletableFuture<FutureWrites.Commit> copyContent(
+      Request request,
+      ObjectRecord source,
+      NewObject target,
+      @Nullable ChecksumAlgorithm requestedAlgorithm) {
+    ChecksumAlgorithm algorithm =
+        requestedAlgorithm == null && source.checksum() != null
+            ? Checksums.getAlgorithm(source.checksum())
+            : requestedAlgorithm;
+    VersionId sourceId = findVersionId(source);
+    return withSourceBytes(
+        request,
+        source,
+        new ByteRange(0, source.summary().size()),
+        bytes ->
+            target.upload(
+                store,
+                request,
+                new UploadOperation.Input(
+                    bytes, PayloadDigests.createUnchecked(algorithm), NewObject.LIMITS, sourceId)));
   }
 
   public CompletableFuture<S3Response> copyPart(Request request) {

@@ -1,5 +1,8 @@
 package dev.tessera.gateway.operation.object;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.gateway.operation.request.ContentRequiredException;
 import dev.tessera.gateway.operation.request.FutureWrites;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Store;
@@ -11,6 +14,7 @@ import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.object.Attribute;
+import dev.tessera.protocol.object.Content;
 import dev.tessera.protocol.object.ObjectLock;
 import dev.tessera.protocol.object.ObjectRecord;
 import java.util.List;
@@ -45,6 +49,31 @@ record NewObject(
             null,
             lock),
         condition);
+  }
+
+  /**
+   * Replaces {@code source}, which {@link #condition} names, by this object with the same content.
+   * Fails with {@link ContentRequiredException} if the bucket has versions.
+   */
+  CompletableFuture<FutureWrites.Commit> replaceMetadata(
+      Store store, Request request, ObjectRecord source) {
+    NewObject copy =
+        new NewObject(
+            name,
+            headers,
+            tags,
+            condition.withSource(requireNonNull(condition.source()).withKeptContent()),
+            lock);
+    StoredContent omitted =
+        new StoredContent(
+            new Content(new byte[0], List.of()),
+            source.summary().size(),
+            source.summary().etag(),
+            source.checksum());
+    return store
+        .writes()
+        .commitWithoutBytes(
+            request, name, key -> copy.createMutation(key, omitted, store.getCurrentMillis()));
   }
 
   /** Stores {@code input} as this object. */

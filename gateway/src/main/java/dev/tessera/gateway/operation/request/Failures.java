@@ -69,6 +69,7 @@ public final class Failures {
     switch (status) {
       case OK -> {}
       case CALL_APPLIED -> throw new CallAppliedException();
+      case CONTENT_REQUIRED -> throw new ContentRequiredException();
       case PRECONDITION_FAILED -> throw Preconditions.createFailure();
       case NO_SUCH_KEY -> throw createNoSuchKey();
       case NO_SUCH_UPLOAD -> throw createNoSuchUpload();

@@ -20,13 +20,19 @@ public record FutureWrites(Store store) {
   /** Commits a mutation of the key {@code name}, for a request whose body has been read. */
   public CompletableFuture<MutationResult> admitAndCommit(
       Request request, String name, Function<ObjectKey, Mutation> mutation) {
+    return commitWithoutBytes(request, name, mutation).thenApply(Commit::result);
+  }
+
+  /** The same, for a caller that needs the mutation as it was sent. */
+  public CompletableFuture<Commit> commitWithoutBytes(
+      Request request, String name, Function<ObjectKey, Mutation> mutation) {
     return commitMutation(request, CallTarget.ofKey(name), true, mutation);
   }
 
   /** The same for an {@code entry} of a DeleteObjects, which has been admitted as a whole. */
   public CompletableFuture<MutationResult> commitEntry(
       Request request, CallTarget entry, Function<ObjectKey, Mutation> mutation) {
-    return commitMutation(request, entry, false, mutation);
+    return commitMutation(request, entry, false, mutation).thenApply(Commit::result);
   }
 
   /** Stores {@code input} for the key {@code name}, and commits the mutation that refers to it. */
@@ -55,12 +61,12 @@ public record FutureWrites(Store store) {
     return outcome;
   }
 
-  private CompletableFuture<MutationResult> commitMutation(
+  private CompletableFuture<Commit> commitMutation(
       Request request,
       CallTarget target,
       boolean needsAdmission,
       Function<ObjectKey, Mutation> mutation) {
-    CompletableFuture<MutationResult> outcome = new CompletableFuture<>();
+    CompletableFuture<Commit> outcome = new CompletableFuture<>();
     new WriteOperation(store, request, target) {
       @Override
       protected boolean needsAdmission() {
@@ -79,7 +85,7 @@ public record FutureWrites(Store store) {
 
       @Override
       protected void onCommitted(Mutation committed, MutationResult result) {
-        outcome.complete(result);
+        outcome.complete(new Commit(committed, result));
       }
 
       @Override
