@@ -11,21 +11,33 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Keeps writable volumes on exactly the three nodes of each cell whose nodes also store blobs. */
+/**
+ * Keeps writable volumes on exactly the three nodes of each cell whose nodes also store blobs.
+ * Gateways write the small blobs of the cell's keys there (journal/blob-locality.md).
+ */
 final class CellVolumes {
   /** The writable volumes of a new cell. */
   static final int VOLUMES_PER_CELL = 3;
 
   /**
-   * A repair has only two sources for all volumes of a cell. So beyond {@link #VOLUMES_PER_CELL},
-   * they are at most this fraction of a node's volumes, full ones included.
+   * A repair has only two sources for all volumes of a cell. So beyond {@link #VOLUMES_PER_CELL}, a
+   * cell gets a second writable volume only while its volumes, full ones included, are at most this
+   * fraction of a node's.
    */
   private static final double MAX_CELL_FRACTION = 0.1;
+
+  /** Beside blob-only nodes, a cell's volume is full at this fraction of its smallest disk. */
+  private static final double MAX_VOLUME_DISK_FRACTION = 0.05;
+
+  /** Beside blob-only nodes, balancing leaves a cell its newest volumes up to this fraction. */
+  private static final double PINNED_DISK_FRACTION = 0.25;
 
   private final Map<List<NodeRef>, Integer> writableCounts = new LinkedHashMap<>();
   private final Map<List<NodeRef>, Integer> totalCounts = new HashMap<>();
   private final Map<NodeRef, Integer> countsByNode = new HashMap<>();
   private final Set<Integer> pinnedVolumeIds = new HashSet<>();
+  private final Map<Integer, Long> maxBytesByVolumeId = new HashMap<>();
+  private final boolean hasBlobOnlyNodes;
 
   CellVolumes(ClusterView view, List<GroupPlacement> groups, Predicate<VolumeView> offersSpace) {
     List<List<NodeRef>> replicaSets =
@@ -40,6 +52,7 @@ final class CellVolumes {
         writableCounts.put(nodes, 0);
       }
     }
+    Map<List<NodeRef>, List<VolumeView>> volumesByCell = new HashMap<>();
     for (VolumeView volume : view.getVolumes()) {
       List<NodeRef> nodes = Cells.toReplicaSet(NodePool.toRefs(volume.getTarget()));
       nodes.forEach(node -> countsByNode.merge(node, 1, Integer::sum));
@@ -47,13 +60,45 @@ final class CellVolumes {
         continue;
       }
       totalCounts.merge(nodes, 1, Integer::sum);
+      volumesByCell.computeIfAbsent(nodes, _ -> new ArrayList<>()).add(volume);
       if (offersSpace.test(volume) && writableCounts.merge(nodes, 1, Integer::sum) == 1) {
         pinnedVolumeIds.add(volume.getVolume().id());
       }
     }
+    hasBlobOnlyNodes =
+        !view.getNodes(node -> node.acceptsVolumes() && node.report().groups() == null).isEmpty();
+    if (hasBlobOnlyNodes) {
+      volumesByCell.forEach((cell, volumes) -> limitVolumes(view.getNodes(cell), volumes));
+    }
   }
 
-  /** Balancing leaves one volume on each cell, because another would be created in its place. */
+  /**
+   * The cells get all small blobs, and so fill faster than the other nodes. Their older volumes
+   * must therefore be small enough to move, and the newer ones must stay, because a moved blob
+   * costs its readers a second round trip.
+   */
+  private void limitVolumes(List<ObservedNode> cell, List<VolumeView> oldestFirst) {
+    long diskBytes = cell.stream().mapToLong(ObservedNode::getCapacityBytes).min().orElseThrow();
+    long newerBytes = 0;
+    for (VolumeView volume : oldestFirst.reversed()) {
+      int volumeId = volume.getVolume().id();
+      maxBytesByVolumeId.put(volumeId, (long) (MAX_VOLUME_DISK_FRACTION * diskBytes));
+      newerBytes += volume.getLiveBytes();
+      if (newerBytes <= PINNED_DISK_FRACTION * diskBytes) {
+        pinnedVolumeIds.add(volumeId);
+      }
+    }
+  }
+
+  /** Returns the size at which {@code volume} takes no more blobs, if it is one of a cell. */
+  long getMaxBytes(VolumeView volume) {
+    return maxBytesByVolumeId.getOrDefault(volume.getVolume().id(), Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns whether balancing leaves {@code volume} on its cell. That always holds for one writable
+   * volume, because another would be created in its place.
+   */
   boolean isPinned(VolumeView volume) {
     return pinnedVolumeIds.contains(volume.getVolume().id());
   }
@@ -68,13 +113,24 @@ final class CellVolumes {
       for (Map.Entry<List<NodeRef>, Integer> cell : writableCounts.entrySet()) {
         int addedCount = count - cell.getValue();
         if (addedCount >= 0
-            && addedCount < countAllowedVolumes(cell.getKey())
-            && (count == 0 || replicaSets.size() < missingCount)) {
+            && (count == 0
+                || (addedCount < countAllowedVolumes(cell.getKey())
+                    && replicaSets.size() < missingCount))) {
           replicaSets.add(cell.getKey());
         }
       }
     }
     return replicaSets;
+  }
+
+  /**
+   * Like {@link #listMissingVolumes}, while data is being copied. A new cell then waits, because
+   * its nodes first get their share of the existing volumes, unless other nodes take those.
+   */
+  List<List<NodeRef>> listUrgentVolumes() {
+    return listMissingVolumes(0).stream()
+        .filter(cell -> hasBlobOnlyNodes || totalCounts.containsKey(cell))
+        .toList();
   }
 
   private int countAllowedVolumes(List<NodeRef> cell) {

@@ -188,7 +188,8 @@ final class VolumePlanner {
       return;
     }
     if (!state.hasOutgoing()) {
-      long limitBytes = volume.writable() ? MAX_VOLUME_BYTES : MAX_VOLUME_BYTES / 2;
+      long maxBytes = Math.min(MAX_VOLUME_BYTES, cellVolumes.getMaxBytes(state));
+      long limitBytes = volume.writable() ? maxBytes : maxBytes / 2;
       boolean writable = state.getLiveBytes() < limitBytes;
       if (writable != volume.writable() && countLiveMembers(state) > 0) {
         putVolume(new Volume(volume.id(), volume.membershipVersion(), volume.replicas(), writable));
@@ -277,7 +278,10 @@ final class VolumePlanner {
     NodePool byCount = new NodePool(hosts, writableCounts, ObservedNode::getCapacityBytes, random);
     int lastId = getLastVolumeId();
     List<List<NodeRef>> replicaSets =
-        new ArrayList<>(copyingData ? List.of() : cellVolumes.listMissingVolumes(missingCount));
+        new ArrayList<>(
+            copyingData
+                ? cellVolumes.listUrgentVolumes()
+                : cellVolumes.listMissingVolumes(missingCount));
     replicaSets.forEach(cell -> cell.forEach(node -> byCount.addLoad(node.id(), 1)));
     if (NodePool.countReplicaSets(hosts) > 0) {
       // Only for an ID in the map do former replicas hand over blobs, and new ones report losses.

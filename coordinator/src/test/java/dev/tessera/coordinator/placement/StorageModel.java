@@ -48,6 +48,7 @@ public final class StorageModel {
   final Map<Integer, Long> capacities = new HashMap<>();
   final Map<Integer, Long> freeBytes = new HashMap<>();
   final Set<Integer> metadataOnlyNodeIds = new HashSet<>();
+  final Set<Integer> blobOnlyNodeIds = new HashSet<>();
   final Map<Integer, Long> metadataFreeBytes = new HashMap<>();
   private final Map<Integer, List<GroupStatus>> groupReports = new HashMap<>();
   private final Map<Integer, List<VolumeReport>> volumeReports = new HashMap<>();
@@ -72,7 +73,7 @@ public final class StorageModel {
     long usedBytes = volumes.stream().mapToLong(VolumeReport::liveBytes).sum();
     long capacityBytes = capacities.getOrDefault(nodeId, CAPACITY_BYTES);
     return new NodeReport(
-        groupReports.getOrDefault(nodeId, List.of()),
+        blobOnlyNodeIds.contains(nodeId) ? null : groupReports.getOrDefault(nodeId, List.of()),
         metadataOnlyNodeIds.contains(nodeId)
             ? null
             : new BlobReport(
