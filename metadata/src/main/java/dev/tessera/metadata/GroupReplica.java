@@ -46,6 +46,7 @@ public final class GroupReplica {
 
   private final int groupId;
   private final NodeContext node;
+  private final int clockId;
   private final GroupStateMachine stateMachine;
   private final RecentWrites recentWrites;
   private final VersionWaiters versionWaiters = new VersionWaiters();
@@ -61,7 +62,8 @@ public final class GroupReplica {
   private long leaderTerm;
   private boolean stopped;
 
-  GroupReplica(int groupId, NodeContext node) {
+  GroupReplica(int groupId, NodeContext node, int clockId) {
+    this.clockId = clockId;
     this.groupId = groupId;
     this.node = node;
     recentWrites = new RecentWrites(node.scheduler()::getNanos);
@@ -302,7 +304,8 @@ public final class GroupReplica {
           new GroupLeader(
               new LeaderTerm(groupId, term, node, currentLog, stateMachine),
               handovers,
-              recentWrites);
+              recentWrites,
+              clockId);
       leader = started;
       started.start();
     }

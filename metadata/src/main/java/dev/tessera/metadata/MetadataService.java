@@ -25,6 +25,7 @@ import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
@@ -52,12 +53,17 @@ public final class MetadataService {
   private static final long SIZE_PERIOD_MILLIS = 2_000;
 
   private final NodeContext node;
+
+  /** Names the monotonic clock of this process. */
+  private final int clockId;
+
   private final Counter metadataReads;
   private final ContentAttacher contents;
   private final Map<Integer, GroupReplica> replicas = new ConcurrentHashMap<>();
 
   public MetadataService(NodeContext node) {
     this.node = node;
+    this.clockId = node.random().nextInt(1, Integer.MAX_VALUE);
     this.metadataReads = node.metrics().counter("tessera.metadata.reads");
     this.contents = new ContentAttacher(node.metrics());
     // Registered here, so that a node that has never led reports 0.
@@ -71,7 +77,12 @@ public final class MetadataService {
         _ ->
             completedFuture(
                 new MetadataRpc.GroupStatuses(
-                    describeGroups(), node.wallClock().millis(), node.scheduler().getMillis())));
+                    describeGroups(),
+                    node.wallClock().millis(),
+                    node.scheduler().getMillis(),
+                    node.clusterMap().get().allowsWireVersion(WriteRequest.Arrival.WIRE_VERSION)
+                        ? clockId
+                        : 0)));
     server.register(MetadataRpc.CONFIRM, request -> completedFuture(confirmEpochs(request)));
     server.register(MetadataRpc.FENCE, request -> completedFuture(fenceEpoch(request)));
     server.register(
@@ -186,7 +197,7 @@ public final class MetadataService {
    * covers every seal whose fence came earlier.
    */
   public GroupReplica addReplica(int groupId) {
-    GroupReplica replica = new GroupReplica(groupId, node);
+    GroupReplica replica = new GroupReplica(groupId, node, clockId);
     replicas.put(groupId, replica);
     return replica;
   }

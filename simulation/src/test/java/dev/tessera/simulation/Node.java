@@ -30,14 +30,7 @@ abstract class Node {
       index = cluster.getNetwork().addNode(this);
     }
     simulator.trace(() -> "start " + this);
-    SimulatedProcess previous = process;
     process = new SimulatedProcess(simulator);
-    // A real monotonic clock continues after a restart of the process, or starts again at 0.
-    simulator.countPathIf(
-        previous != null
-            && this instanceof StorageNode
-            && process.getServerThread().getMillis() > previous.getServerThread().getMillis(),
-        RarePath.CLOCK_FAULT);
     process.register(HeartbeatDetector.HEARTBEAT, CompletableFuture::completedFuture);
     Scheduler scheduler = process.createThread();
     detector = new HeartbeatDetector(scheduler, cluster.getNetwork().createClient(this, scheduler));

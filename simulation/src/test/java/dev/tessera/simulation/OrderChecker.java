@@ -16,6 +16,9 @@ final class OrderChecker {
   /** The fence's tolerance, and the error of a gateway's estimate of the leader's clock. */
   private static final long MIN_HIDDEN_GAP_MILLIS = Arrival.TOLERANCE_NANOS / 1_000_000 + 20;
 
+  private static final long MIN_DELAYED_GAP_MILLIS =
+      Arrival.DELAYED_TOLERANCE_NANOS / 1_000_000 + 20;
+
   /** The clients that have sent one mutation. Only deletions and aborts can have several. */
   static final class Senders {
     int sentCount;
@@ -23,6 +26,9 @@ final class OrderChecker {
     long firstSentMillis;
     long disconnectTime = Long.MAX_VALUE;
     boolean hidesDisconnect;
+
+    /** Whether the evaluated attempt was old enough to lose its tolerance. */
+    boolean isDelayed;
   }
 
   private record Overwrite(long commitTime, Senders senders) {}
@@ -131,10 +137,14 @@ final class OrderChecker {
 
   /** Only a hidden disconnect depends on clocks. */
   private boolean mustFollow(Senders later, Senders abandoned) {
+    long minGapMillis =
+        abandoned.isDelayed && simulator.getPathCount(RarePath.RANGE_ADOPTED) == 0
+            ? MIN_DELAYED_GAP_MILLIS
+            : MIN_HIDDEN_GAP_MILLIS;
     return abandoned.sentCount == 1
         && later.firstSentTime > abandoned.disconnectTime
         && (!abandoned.hidesDisconnect
-            || (later.firstSentMillis > abandoned.firstSentMillis + MIN_HIDDEN_GAP_MILLIS
+            || (later.firstSentMillis > abandoned.firstSentMillis + minGapMillis
                 && simulator.getPathCount(RarePath.CLOCK_FAULT) == 0));
   }
 }

@@ -221,6 +221,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
                 || mutation instanceof Mutation.ReopenBucket
                 || mutation instanceof Mutation.ChangeSettings
                 || mutation instanceof Mutation.CopySettings)) {
+          getRequests(mutation).senders.isDelayed = isDelayed(batch, request.findOrigin(index));
           checkOrigin(group, mutation);
           checkResult(group, diskFull, mutation, applied.results().get(index));
           recordCommit(mutation, status);
@@ -228,6 +229,13 @@ final class WriteChecker implements SimulatedGroup.Observer {
         }
       }
     }
+  }
+
+  private static boolean isDelayed(GroupCommand.Batch batch, WriteRequest.Origin origin) {
+    return origin != null
+        && origin.arrival() != null
+        && origin.arrival().heldNanos() == 0
+        && batch.leaderNanos() - origin.arrival().nanos() > WriteRequest.Arrival.DELAYED_AGE_NANOS;
   }
 
   /** The mutation has succeeded without an effect. */

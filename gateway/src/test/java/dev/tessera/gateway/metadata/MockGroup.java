@@ -121,7 +121,8 @@ public abstract class MockGroup implements RpcClient {
           1,
           () ->
               response.complete(
-                  new MetadataRpc.GroupStatuses(List.of(status), 0, monotonicMillis)));
+                  new MetadataRpc.GroupStatuses(
+                      List.of(status), 0, monotonicMillis, /* clockId= */ 1)));
     } else {
       lastTimeoutMillis = timeoutMillis;
       lastMethod = method;

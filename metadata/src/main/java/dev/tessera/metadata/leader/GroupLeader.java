@@ -67,9 +67,10 @@ public final class GroupLeader {
   private final RangeBalancer balancer;
   private @Nullable WritePipeline pipeline;
 
-  public GroupLeader(LeaderTerm term, HandoverBackoff handovers, RecentWrites recentWrites) {
+  public GroupLeader(
+      LeaderTerm term, HandoverBackoff handovers, RecentWrites recentWrites, int clockId) {
     recentWrites.startTerm(term.getTerm());
-    this.fence = new WriteFence(recentWrites, term.getNode().self().id());
+    this.fence = new WriteFence(recentWrites, term.getNode().self().id(), clockId);
     this.term = term;
     this.epochs = new EpochSupervisor(term, new Events());
     this.mover = new RangeMover(term, epochs, recentWrites);

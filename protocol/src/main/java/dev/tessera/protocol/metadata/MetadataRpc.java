@@ -65,11 +65,12 @@ public final class MetadataRpc {
    * The groups of one node, and its clocks.
    *
    * @param monotonicMillis 0 before wire version 3
+   * @param clockId a random number for the process that has read it; 0 before wire version 4
    */
   public record GroupStatuses(
-      List<GroupStatus> groups, long wallClockMillis, long monotonicMillis) {
+      List<GroupStatus> groups, long wallClockMillis, long monotonicMillis, int clockId) {
     public GroupStatuses(List<GroupStatus> groups, long wallClockMillis) {
-      this(groups, wallClockMillis, 0);
+      this(groups, wallClockMillis, 0, 0);
     }
   }
 

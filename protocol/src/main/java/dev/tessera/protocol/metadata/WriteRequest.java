@@ -56,7 +56,9 @@ public record WriteRequest(
   /**
    * When the last byte of a client's request reached the gateway's machine.
    *
-   * @param nanos an upper bound, on the monotonic clock of the storage node {@code leaderId}
+   * @param clockId the process of {@code leaderId} whose clock the gateway has sampled. The node
+   *     may have restarted since, on a machine with another uptime.
+   * @param nanos an upper bound, on that monotonic clock
    * @param unreadNanos how long the request then waited in its socket
    * @param earlierVersion a version that had committed before the arrival, or 0
    * @param laterVersion a batch that was formed after the gateway had read the request, or 0
@@ -68,6 +70,7 @@ public record WriteRequest(
    */
   public record Arrival(
       int leaderId,
+      int clockId,
       long nanos,
       long unreadNanos,
       long earlierVersion,
@@ -82,6 +85,12 @@ public record WriteRequest(
      * connected. Without it, the usual differences in latency would fail concurrent writes.
      */
     public static final long TOLERANCE_NANOS = 100_000_000;
+
+    /** A write that is older than this when its leader decides has only the tolerance below. */
+    public static final long DELAYED_AGE_NANOS = 500_000_000;
+
+    /** Covers the resolution of the kernel's receive times, and a follower's conversions. */
+    public static final long DELAYED_TOLERANCE_NANOS = 10_000_000;
   }
 
   /**

@@ -44,10 +44,14 @@ enum LateWriteRule implements Rule {
   MOVE_EXPORTS_ARRIVALS(
       replaceValue("RangeMover", "recentWrites.exportWrites(move.range())", "null")),
   OVERTAKEN_WRITE_REFUSED(replaceValue("WriteFence", "laterNanos > maxArrivalNanos", "false")),
+  DELAYED_WRITE_HAS_NO_TOLERANCE(
+      replaceValue("WriteFence", "nowNanos - arrivalNanos > Arrival.DELAYED_AGE_NANOS", "false")),
+  ARRIVAL_NAMES_PROCESS(replaceValue("WriteFence", "arrival.clockId() != clockId", "false")),
   ARRIVAL_FROM_KERNEL(replaceValue("WriteOrder", "Math.min(polledNanos, readNanos)", "readNanos")),
   ARRIVAL_OF_HELD_BODY(replaceValue("WriteOrder", "connection.getHeldNanos()", "0L")),
   ARRIVAL_ON_LEADERS_CLOCK(
       replaceValue("WriteFence", "arrival.leaderId() != leaderId", "false"),
+      new Patch("WriteFence", "} else if (arrival != null", "$0 && !$OFF"),
       new Patch("WriteFence", "|| isInFuture", "|| (!$OFF && isInFuture)")),
   OVERWRITE_IS_CONCURRENT(
       new Patch(
@@ -81,6 +85,8 @@ enum LateWriteRule implements Rule {
               new Mutant(ADOPTION_BRINGS_ARRIVALS, DELAYED_WRITES, DELAYED_WRITE_ORDER),
               new Mutant(MOVE_EXPORTS_ARRIVALS, DELAYED_WRITES, NO_FALSE_CONFLICT),
               new Mutant(OVERTAKEN_WRITE_REFUSED, DELAYED_WRITES, DELAYED_WRITE_ORDER),
+              new Mutant(DELAYED_WRITE_HAS_NO_TOLERANCE, DELAYED_WRITES, DELAYED_WRITE_ORDER),
+              new Mutant(ARRIVAL_NAMES_PROCESS, DELAYED_WRITES, DELAYED_WRITE_ORDER),
               new Mutant(ARRIVAL_FROM_KERNEL, DELAYED_WRITES, DELAYED_WRITE_ORDER),
               new Mutant(ARRIVAL_OF_HELD_BODY, DELAYED_WRITES, DELAYED_WRITE_ORDER),
               new Mutant(ARRIVAL_ON_LEADERS_CLOCK, DELAYED_WRITES, DELAYED_WRITE_ORDER),

@@ -256,7 +256,11 @@ public final class GroupDirectory {
             reachesStorage = true;
             clocks.observeClocks(statuses.groups());
             if (monotonicClocks.addSample(
-                address, statuses.monotonicMillis(), startNanos, scheduler.getNanos())) {
+                address,
+                statuses.clockId(),
+                statuses.monotonicMillis(),
+                startNanos,
+                scheduler.getNanos())) {
               freezeListener.run();
             }
             wallClocks.addSample(

@@ -21,13 +21,20 @@ public final class MonotonicClocks {
    */
   private static final long MIN_FREEZE_NANOS = 100 * NANOS_PER_MILLI;
 
-  /** The bounds of a node's clock at the local time {@code localNanos}. */
-  public record Interval(long minNanos, long maxNanos, long localNanos) {
+  /**
+   * The bounds of a node's clock at the local time {@code localNanos}.
+   *
+   * @param clockId the process that has reported the clock, or 0 before wire version 4
+   */
+  public record Interval(int clockId, long minNanos, long maxNanos, long localNanos) {
     Interval extrapolateTo(long otherNanos) {
       long elapsedNanos = otherNanos - localNanos;
       long driftNanos = Math.abs(elapsedNanos) / DRIFT_DIVISOR;
       return new Interval(
-          minNanos + elapsedNanos - driftNanos, maxNanos + elapsedNanos + driftNanos, otherNanos);
+          clockId,
+          minNanos + elapsedNanos - driftNanos,
+          maxNanos + elapsedNanos + driftNanos,
+          otherNanos);
     }
   }
 
@@ -37,7 +44,8 @@ public final class MonotonicClocks {
    * Records that the node has read {@code nodeMillis}, which is 0 if unknown, between the two local
    * times. Returns whether the local clock may have stood still since the previous sample.
    */
-  boolean addSample(String address, long nodeMillis, long sentNanos, long receivedNanos) {
+  boolean addSample(
+      String address, int clockId, long nodeMillis, long sentNanos, long receivedNanos) {
     if (nodeMillis == 0) {
       return false;
     }
@@ -48,9 +56,13 @@ public final class MonotonicClocks {
     // Without an overlap, one of the machines was restarted or frozen.
     intervalsByAddress.put(
         address,
-        expected == null || expected.maxNanos() < minNanos || expected.minNanos() > maxNanos
-            ? new Interval(minNanos, maxNanos, receivedNanos)
+        expected == null
+                || expected.clockId() != clockId
+                || expected.maxNanos() < minNanos
+                || expected.minNanos() > maxNanos
+            ? new Interval(clockId, minNanos, maxNanos, receivedNanos)
             : new Interval(
+                clockId,
                 Math.max(minNanos, expected.minNanos()),
                 Math.min(maxNanos, expected.maxNanos()),
                 receivedNanos));

@@ -149,7 +149,7 @@ final class WriteOrder {
   private @Nullable Arrival createArrival(GroupDirectory directory, NodeRef leader) {
     MonotonicClocks.Interval time =
         directory.getMonotonicClocks().convertTime(leader.address(), arrivalNanos);
-    if (time == null) {
+    if (time == null || time.clockId() == 0) {
       return null;
     }
     long leaderNanos = selectLeaderNanos(time.maxNanos());
@@ -160,6 +160,7 @@ final class WriteOrder {
     boolean wasRejected = firstVersion != 0;
     return new Arrival(
         leader.id(),
+        time.clockId(),
         leaderNanos,
         readNanos - arrivalNanos,
         wasRejected ? versions.getVersionBefore(groupId, arrivalNanos - heldNanos) : 0,

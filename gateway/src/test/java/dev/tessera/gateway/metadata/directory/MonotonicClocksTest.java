@@ -56,7 +56,11 @@ class MonotonicClocksTest {
 
   private boolean addSample(long nodeMillis, long sentMillis, long receivedMillis) {
     return clocks.addSample(
-        "node", nodeMillis, sentMillis * MILLISECOND, receivedMillis * MILLISECOND);
+        "node",
+        /* clockId= */ 1,
+        nodeMillis,
+        sentMillis * MILLISECOND,
+        receivedMillis * MILLISECOND);
   }
 
   private long convertMillis(long localMillis) {

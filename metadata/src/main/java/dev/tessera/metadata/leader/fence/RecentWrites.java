@@ -139,12 +139,11 @@ public final class RecentWrites {
   }
 
   /**
-   * Raises {@code later} by the writes of {@code hashes} that exceed {@code stamp} or {@code
+   * Raises {@code later} by the moved writes of {@code hashes} that exceed {@code stamp} or {@code
    * arrivalNanos}, and {@code unknown} by all writes of {@code key} that are not remembered.
    */
-  void findLaterWrites(
+  void findMovedAndEvictedWrites(
       ObjectKey key, long[] hashes, long stamp, long arrivalNanos, Bounds later, Bounds unknown) {
-    table.findLaterWrites(hashes, stamp, arrivalNanos, later);
     unknown.raiseBounds(table.getEvictedBounds());
     for (Adoption adoption : adoptions) {
       if (adoption.range().contains(key)) {

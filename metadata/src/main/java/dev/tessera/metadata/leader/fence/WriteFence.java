@@ -30,9 +30,10 @@ import java.util.stream.IntStream;
  *
  * <p><b>Arrival times,</b> for a disconnect that a proxy or the network hides. A write is
  * <em>overtaken</em> once a write of its key has passed that arrived over {@link
- * Arrival#TOLERANCE_NANOS} later, and no new stamp readmits it. An unconditional one can still
- * succeed without an effect, as if it had applied just before a concurrent overwrite. Versions, not
- * clocks, prove that the two were concurrent, so a wrong clock loses no write.
+ * Arrival#TOLERANCE_NANOS} later, and no new stamp readmits it. A write that has been delayed for
+ * {@link Arrival#DELAYED_AGE_NANOS} has almost no tolerance. An unconditional one can still succeed
+ * without an effect, as if it had applied just before a concurrent overwrite. Versions, not clocks,
+ * prove that the two were concurrent, so a wrong clock loses no write.
  */
 public final class WriteFence {
   /** The mutations that must not apply, by their index across the requests of a batch. */
@@ -57,11 +58,13 @@ public final class WriteFence {
 
   private final RecentWrites recentWrites;
   private final int leaderId;
+  private final int clockId;
   private final Reservations reservations = new Reservations();
   private final NavigableMap<Long, PendingBatch> pendingBatchesByVersion = new TreeMap<>();
 
-  /** {@code leaderId} is the ID of this node. */
-  public WriteFence(RecentWrites recentWrites, int leaderId) {
+  /** {@code leaderId} is the ID of this node, and {@code clockId} that of its process's clock. */
+  public WriteFence(RecentWrites recentWrites, int leaderId, int clockId) {
+    this.clockId = clockId;
     this.recentWrites = recentWrites;
     this.leaderId = leaderId;
   }
@@ -117,6 +120,8 @@ public final class WriteFence {
     Arrival arrival = origin.arrival();
     if (arrival != null && arrival.leaderId() != leaderId) {
       return Decision.STALE;
+    } else if (arrival != null && arrival.clockId() != clockId) {
+      return Decision.OVERTAKEN; // Its gateway then samples this clock, and converts again.
     }
     Mutation mutation = request.mutations().get(index);
     Hashes hashes = recentWrites.getHasher().computeHashes(mutation);
@@ -130,8 +135,9 @@ public final class WriteFence {
     long holder = arrival == null ? request.id().clientId() + firstVersion : arrival.nanos();
     Bounds later = new Bounds();
     Bounds unknown = new Bounds();
-    recentWrites.findLaterWrites(
-        mutation.key(), hashes.checked(), origin.stamp(), minArrivalNanos, later, unknown);
+    recentWrites
+        .getTable()
+        .findLaterWrites(hashes.checked(), origin.stamp(), minArrivalNanos, later);
     for (PendingBatch pending : pendingBatchesByVersion.values()) {
       for (long hash : hashes.checked()) {
         Bounds passed = pending.passedByHash().get(hash);
@@ -140,11 +146,22 @@ public final class WriteFence {
         }
       }
     }
+    // The times of moved writes include the delay of the handoff, so they keep the full tolerance.
+    boolean isOvertakenWhileDelayed =
+        arrival != null
+            && nowNanos - arrivalNanos > Arrival.DELAYED_AGE_NANOS
+            && later.getArrivalNanosAfter(arrival.earlierVersion())
+                > arrivalNanos + Arrival.DELAYED_TOLERANCE_NANOS;
+    recentWrites.findMovedAndEvictedWrites(
+        mutation.key(), hashes.checked(), origin.stamp(), minArrivalNanos, later, unknown);
     PendingBatch batch = pendingBatchesByVersion.lastEntry().getValue();
     Decision decision =
         arrival == null
             ? Decision.PASS
             : compareArrivals(mutation, hashes, arrival, arrivalNanos, later, unknown);
+    if (decision == Decision.PASS && isOvertakenWhileDelayed) {
+      decision = Decision.OVERTAKEN;
+    }
     boolean isStale = Math.max(later.firstVersion, unknown.firstVersion) > origin.stamp();
     if (decision == Decision.PASS
         && (isStale
@@ -201,7 +218,7 @@ public final class WriteFence {
     long maxArrivalNanos = arrivalNanos - arrival.heldNanos() + Arrival.TOLERANCE_NANOS;
     boolean wasOverwrittenUnread =
         overwrite != null && overwrite.commitNanos() < arrivalNanos + arrival.unreadNanos();
-    // A time in the future was converted before this machine was restarted or frozen.
+    // A time in the future was converted before this machine was frozen.
     boolean isInFuture = arrival.nanos() > arrivalNanos + Arrival.TOLERANCE_NANOS;
     // That is the entry of another mutation of the request, or of a copy of it.
     boolean isOwnEntry = laterNanos == arrival.nanos();

@@ -33,6 +33,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rule of arrival times, with the real state machine. Every client seems to be connected. */
@@ -40,6 +41,7 @@ class ArrivalOrderTest {
   private static final long MILLISECOND = 1_000_000;
   private static final long FOLLOWER_OFFSET_NANOS = -77_000 * MILLISECOND;
   private static final int LEADER_ID = 1;
+  private static final int CLOCK_ID = 7;
 
   private TestGroup group = new TestGroup();
   private long nowNanos = 1_000_000 * MILLISECOND;
@@ -60,6 +62,7 @@ class ArrivalOrderTest {
     long heldNanos;
     long earlierVersion;
     int leaderId = LEADER_ID;
+    int clockId = CLOCK_ID;
     int processingMillis;
     boolean isCheckOnly;
     Invocation invocation;
@@ -78,6 +81,7 @@ class ArrivalOrderTest {
       Arrival arrival =
           new Arrival(
               leaderId,
+              clockId,
               arrivalNanos,
               unreadNanos,
               earlierVersion,
@@ -124,7 +128,7 @@ class ArrivalOrderTest {
   @BeforeEach
   void startTerm() {
     leader.startTerm(group.getState().record().term());
-    fence = new WriteFence(leader, LEADER_ID);
+    fence = new WriteFence(leader, LEADER_ID, CLOCK_ID);
   }
 
   @ParameterizedTest
@@ -136,6 +140,18 @@ class ArrivalOrderTest {
 
     assertThat(delayed.send()).isEqualTo(gapMillis > 100 ? OVERTAKEN : OK);
     assertThat(readEtag()).isEqualTo(gapMillis > 100 ? "later" : "delayed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 2000, OK", "11, 2000, OVERTAKEN", "70, 500, OK", "70, 501, OVERTAKEN"})
+  void givesADelayedWriteAlmostNoTolerance(int gapMillis, int ageMillis, MutationStatus expected) {
+    Write delayed = new Write("delayed");
+    advanceClock(gapMillis);
+    assertThat(new Write("later").send()).isEqualTo(OK);
+    nowNanos = delayed.arrivalNanos + ageMillis * MILLISECOND;
+
+    assertThat(delayed.send()).isEqualTo(expected);
+    assertThat(readEtag()).isEqualTo(expected == OK ? "delayed" : "later");
   }
 
   @Test
@@ -321,7 +337,7 @@ class ArrivalOrderTest {
 
     followerDelayNanos = 0;
     leader = follower;
-    fence = new WriteFence(follower, LEADER_ID);
+    fence = new WriteFence(follower, LEADER_ID, CLOCK_ID);
     delayed.arrivalNanos += FOLLOWER_OFFSET_NANOS;
     next.arrivalNanos += FOLLOWER_OFFSET_NANOS;
     nowNanos += FOLLOWER_OFFSET_NANOS + 600 * MILLISECOND;
@@ -375,7 +391,7 @@ class ArrivalOrderTest {
   }
 
   @Test
-  void refusesATimeFromBeforeTheLeadersMachineWasRestarted() {
+  void refusesATimeFromBeforeTheLeadersMachineWasFrozen() {
     Write delayed = new Write("delayed");
     delayed.arrivalNanos += 3_600_000 * MILLISECOND;
 
@@ -384,7 +400,6 @@ class ArrivalOrderTest {
 
   /** The later write's gateway last sampled the node's previous machine, with a lower uptime. */
   @Test
-  @ExpectedFailure("An arrival time does not name the process whose clock its gateway has sampled")
   void keepsALaterWriteWhoseTimeIsFromTheLeadersPreviousMachine() {
     new Write("earlier").send();
     long version = group.getState().version();
@@ -396,11 +411,14 @@ class ArrivalOrderTest {
     Write later = new Write("later");
     later.arrivalNanos -= 10_000 * MILLISECOND;
     later.earlierVersion = version;
-    MutationStatus laterStatus = later.send();
+    later.clockId = CLOCK_ID - 1;
+    assertThat(later.send()).isEqualTo(OVERTAKEN);
+    later.arrivalNanos += 10_000 * MILLISECOND;
+    later.clockId = CLOCK_ID;
+    assertThat(later.send()).isEqualTo(OK);
 
-    delayed.send();
-
-    assertThat(laterStatus + " " + readEtag()).isNotEqualTo("OK delayed");
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+    assertThat(readEtag()).isEqualTo("later");
   }
 
   @Test

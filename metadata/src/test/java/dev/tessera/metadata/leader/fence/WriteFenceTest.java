@@ -31,7 +31,8 @@ class WriteFenceTest {
       new Mutation.DeleteObject(ObjectKey.of(1, "key"), Condition.NONE);
 
   private final RecentWrites recentWrites = new RecentWrites(() -> 0);
-  private final WriteFence fence = new WriteFence(recentWrites, 1);
+  private final WriteFence fence =
+      new WriteFence(recentWrites, /* leaderId= */ 1, /* clockId= */ 1);
 
   private final Map<Long, WriteRequest> requestsByVersion = new HashMap<>();
 
