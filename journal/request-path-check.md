@@ -57,4 +57,4 @@ In each row of [the assumptions](../docs/guarantees.md#assumptions), the two his
 
 The simulation found a delayed write that undid a later one after a storage node had restarted with a higher monotonic clock. Its checker now counts that as a clock fault, and skips two invariants for the rest of such a run.
 But it can happen: a container keeps its address and disk on another machine. A gateway with the old sample then dates its write too early, and the leader refuses only times in the future.
-The fix is for each sample and arrival time to name the leader's process, and then to remove that exemption. It is KI-90.
+The fix is for each sample and arrival time to name the leader's process, and then to remove that exemption. [Both are done](write-order.md#two-later-changes).

@@ -100,6 +100,19 @@ The last run had none in 749 interrupted sequences, 293 of them on that route. T
 
 The cost per write is one `TCP_INFO` call as before, a SHA-256 of the key on each replica and another on the leader, and about 12 bytes in the log. Its CPU time was not measured by itself.
 
+## Two later changes
+
+[A model that checked this design](request-path-check.md) undid 47 of 64 writes that began 30 or 70 ms after a PUT which then waited for seconds. The tolerance served concurrent writes on a healthy cluster, but it also applied to that PUT.
+
+| Option | Verdict |
+|---|---|
+| No tolerance at all | Each garbage collection would fail concurrent writes in a versioned bucket. |
+| **10 ms, once a write is 500 ms old at its leader** | Chosen. A healthy cluster decides well within that, and goal 2 comes before goal 3. Concurrent writers of one key now see more 503s after an outage of that length. |
+| The same against moved writes, and from the earliest arrival of a held body | Those times have errors of tens of milliseconds, so a client's own previous write would refuse its next one. |
+
+Each arrival time now also names the process whose clock the gateway has sampled, by a random number. The leader's term would have needed no new field, but a gateway learns a term from any replica, and a sample only from the leader.
+The simulation no longer exempts restarts with a higher clock, and has a mutant for each change.
+
 ## What remains
 
 Take two histories, in each of which client B's write is acknowledged, and client A's PUT then reaches a gateway on an open connection:
