@@ -1,5 +1,6 @@
 package dev.tessera.node;
 
+import dev.tessera.rpc.netty.NettyScheduler;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -200,7 +201,7 @@ public final class StorageNode extends NodeCommand {
       CoordinatorClient coordinator,
       long rowCacheBytes,
       CompletableFuture<LocalBlobs> localBlobs) {
-    RpcLoop loop = node.startLoop("metadata");
+    RpcLoop loop = node.wrapLoop(new NettyScheduler(node.getServer().startPacedLoop("metadata")));
     node.startWitness(
         node.shareServerLoop(),
         disk.self(),

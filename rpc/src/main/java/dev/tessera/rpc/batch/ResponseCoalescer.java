@@ -30,6 +30,11 @@ public final class ResponseCoalescer {
     this.flushResponses = flushResponses;
   }
 
+  /** Returns the period with which a server may poll, so that a window has ended at its next poll. */
+  public static long getPollPeriodNanos(long delayNanos) {
+    return delayNanos / (WINDOWS_PER_DELAY - 1);
+  }
+
   /** Returns the window of a request whose client flushes every {@code delayNanos}. */
   public long recordRequest(long delayNanos) {
     long nowNanos = scheduler.getNanos();
@@ -52,7 +57,8 @@ public final class ResponseCoalescer {
     }
     long nowNanos = scheduler.getNanos();
     advanceDueTime(
-        nowNanos < windowEndNanos
+        // A polling server sees a response that was in time only after the window's end.
+        nowNanos - delayNanos / WINDOWS_PER_DELAY < windowEndNanos
             ? windowEndNanos
             : nowNanos + delayNanos + delayNanos / WINDOWS_PER_DELAY);
   }

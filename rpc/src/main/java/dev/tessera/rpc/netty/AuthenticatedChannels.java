@@ -1,5 +1,6 @@
 package dev.tessera.rpc.netty;
 
+import java.util.concurrent.CompletableFuture;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayList;
@@ -35,16 +36,18 @@ final class AuthenticatedChannels {
 
   /** Blocks until no connection that used a key outside {@code fingerprints} reads any more. */
   void closeUntrusted(List<String> fingerprints) {
-    List<Future<?>> rejections = new ArrayList<>();
+    List<CompletableFuture<?>> rejections = new ArrayList<>();
     channels.forEach((channel, authentication) -> {
       if (!fingerprints.containsAll(authentication.fingerprints())) {
         PeerRejectedException rejection =
             new PeerRejectedException(PeerRejectedException.REMOVED_KEY);
-        rejections.add(
-            channel.eventLoop().submit(() -> channel.pipeline().fireExceptionCaught(rejection)));
+        CompletableFuture<Object> rejected = new CompletableFuture<>();
+        channel.closeFuture().addListener(rejected::complete);
+        new ChannelScheduler(channel).execute(() -> rejected.complete(channel.pipeline().fireExceptionCaught(rejection)));
+        rejections.add(rejected);
       }
     });
-    rejections.forEach(Future::awaitUninterruptibly);
+    rejections.forEach(CompletableFuture::join);
   }
 
   /**

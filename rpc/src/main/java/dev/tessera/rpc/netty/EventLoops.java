@@ -13,6 +13,9 @@ import java.util.function.LongSupplier;
 public final class EventLoops {
   private static final long DEFAULT_POLL_PERIOD_NANOS = 250_000;
 
+  /** Polling S3 connections pays from this many events. */
+  private static final int MIN_EVENTS_PER_POLL = 3;
+
   private EventLoops() {}
 
   /** Returns {@code threadCount} event loops on daemon threads. */
@@ -31,11 +34,16 @@ public final class EventLoops {
   /** Like the above, with a variable period. While that is 0, the loops do not poll. */
   public static EventLoopGroup createPollingGroup(
       String name, int threadCount, LongSupplier periodNanos) {
+    return createPollingGroup(name, threadCount, periodNanos, MIN_EVENTS_PER_POLL);
+  }
+
+  static EventLoopGroup createPollingGroup(
+      String name, int threadCount, LongSupplier periodNanos, int minEventsPerPoll) {
     IoHandlerFactory factory = EpollIoHandler.newFactory();
     return createGroup(
         name,
         threadCount,
-        executor -> new PollingIoHandler(factory.newHandler(executor), periodNanos));
+        executor -> new PollingIoHandler(factory.newHandler(executor), periodNanos, minEventsPerPoll));
   }
 
   private static EventLoopGroup createGroup(

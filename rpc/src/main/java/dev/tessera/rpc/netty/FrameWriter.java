@@ -1,5 +1,6 @@
 package dev.tessera.rpc.netty;
 
+import dev.tessera.rpc.Scheduler;
 import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.FileRange;
 import dev.tessera.rpc.RawPayload;
@@ -41,15 +42,16 @@ final class FrameWriter {
   /** A fuller buffer goes to the channel, so that growing it never copies much. */
   private static final int BATCH_BYTES = 32 << 10;
 
-  private final NettyScheduler scheduler;
+  private final Scheduler scheduler;
   private final Runnable flushTask = this::runScheduledFlush;
   private final ArrayDeque<ReferenceCounted> batches = new ArrayDeque<>();
   private @Nullable Channel channel;
   private long queuedBytes;
+  private int channelWriteCount;
   private boolean isFlushScheduled;
   private boolean isClosed;
 
-  FrameWriter(NettyScheduler scheduler) {
+  FrameWriter(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
@@ -67,6 +69,11 @@ final class FrameWriter {
   /** Returns the number of bytes that the socket has not accepted yet. */
   long getQueuedBytes() {
     return queuedBytes;
+  }
+
+  /** Returns whether a flushed frame still waits for the socket. */
+  boolean isWriting() {
+    return channelWriteCount > 0;
   }
 
   /** Sends a frame at the end of the iteration. If encoding throws, nothing is queued. */
@@ -196,7 +203,11 @@ final class FrameWriter {
     }
     for (Object batch = batches.poll(); batch != null; batch = batches.poll()) {
       int batchBytes = getLength(batch);
-      channel.write(batch).addListener(_ -> queuedBytes -= batchBytes);
+      channelWriteCount++;
+      channel.write(batch).addListener(_ -> {
+        channelWriteCount--;
+        queuedBytes -= batchBytes;
+      });
     }
     TransportMetrics.recordFlush();
     channel.flush();

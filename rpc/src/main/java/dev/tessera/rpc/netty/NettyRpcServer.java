@@ -44,6 +44,7 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
   private final Map<EventLoop, HandshakeQueue> handshakeQueues = new ConcurrentHashMap<>();
   private final InetSocketAddress localAddress;
   private volatile String roleName = "unknown";
+  private volatile @Nullable PacedLoop pacedLoop;
 
   /** Netty's epoll transport accepts one connection per pass, which is slow on a busy loop. */
   private final EventLoopGroup acceptor = EventLoops.createGroup("rpc-accept", 1);
@@ -92,6 +93,20 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
     roleName = name;
   }
 
+  /**
+   * Starts an event loop, to which the connections of clients that flush on a timer move. A service
+   * that runs on it gets their requests without a hand-off. The caller owns the loop.
+   */
+  public EventLoop startPacedLoop(String name) {
+    if (pacedLoop != null) {
+      throw new IllegalStateException("The server already has a paced loop: name=" + name);
+    }
+    PacedLoop loop = new PacedLoop(name);
+    loop.start();
+    pacedLoop = loop;
+    return loop.getEventLoop();
+  }
+
   /** Returns the bound {@code host:port}. */
   public String getAddress() {
     return Addresses.format(localAddress);
@@ -110,7 +125,7 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
     Handshake.install(channel, channel.remoteAddress(), credentials, false);
     channel
         .pipeline()
-        .addLast(new ServerConnection(channel, this::findRegistration, log, roleName));
+        .addLast(new ServerConnection(channel, this::findRegistration, log, roleName, () -> pacedLoop));
     channel.config().setAutoRead(true);
   }
 

@@ -16,18 +16,18 @@ import java.util.function.LongSupplier;
 final class PollingIoHandler implements IoHandler {
   private static final long WINDOW_NANOS = 8_000_000;
 
-  /** Polling pays from this many events. */
-  private static final long MIN_EVENTS_PER_PERIOD = 3;
-
   private final IoHandler delegate;
   private final LongSupplier periodSupplier;
+  private final int minEventsPerPeriod;
   private long periodNanos;
   private long windowStartNanos = System.nanoTime();
   private long nextPollNanos = windowStartNanos;
   private long windowEventCount;
   private boolean polling;
 
-  PollingIoHandler(IoHandler delegate, LongSupplier periodSupplier) {
+  /** Polling starts at a mean of {@code minEventsPerPeriod} ready channels. */
+  PollingIoHandler(IoHandler delegate, LongSupplier periodSupplier, int minEventsPerPeriod) {
+    this.minEventsPerPeriod = minEventsPerPeriod;
     this.periodSupplier = periodSupplier;
     this.delegate = delegate;
   }
@@ -38,7 +38,7 @@ final class PollingIoHandler implements IoHandler {
     long windowNanos = nowNanos - windowStartNanos;
     if (windowNanos >= WINDOW_NANOS) {
       periodNanos = periodSupplier.getAsLong();
-      polling = windowEventCount * periodNanos >= MIN_EVENTS_PER_PERIOD * windowNanos;
+      polling = windowEventCount * periodNanos >= minEventsPerPeriod * windowNanos;
       windowStartNanos = nowNanos;
       windowEventCount = 0;
     }

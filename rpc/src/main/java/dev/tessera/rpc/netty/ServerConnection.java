@@ -1,5 +1,7 @@
 package dev.tessera.rpc.netty;
 
+import java.util.function.Supplier;
+import io.netty.channel.EventLoop;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.rpc.Codec;
@@ -49,23 +51,30 @@ final class ServerConnection extends FrameReader {
   private final IntFunction<@Nullable Registration<?, ?>> registrations;
   private final ThrottledLog throttledLog;
   private final String roleName;
-  private final NettyScheduler scheduler;
+  private final ChannelScheduler scheduler;
+  private final EventLoop homeLoop;
+  private final Supplier<@Nullable PacedLoop> pacedLoop;
   private final FrameWriter writer;
   private final ResponseCoalescer coalescer;
   private final boolean usesTls;
   private int runningRequestCount;
   private long runningRequestBytes;
+  private long lastDelayNanos;
+  private boolean isMoving;
 
   ServerConnection(
       Channel channel,
       IntFunction<@Nullable Registration<?, ?>> registrations,
       ThrottledLog throttledLog,
-      String roleName) {
+      String roleName,
+      Supplier<@Nullable PacedLoop> pacedLoop) {
+    this.pacedLoop = pacedLoop;
+    homeLoop = channel.eventLoop();
     this.roleName = roleName;
     this.channel = channel;
     this.registrations = registrations;
     this.throttledLog = throttledLog;
-    scheduler = new NettyScheduler(channel.eventLoop());
+    scheduler = new ChannelScheduler(channel);
     writer = new FrameWriter(scheduler);
     coalescer = new ResponseCoalescer(scheduler, writer::flush);
     usesTls = channel.pipeline().get(SslHandler.class) != null;
@@ -90,7 +99,32 @@ final class ServerConnection extends FrameReader {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    writer.close();
+    scheduler.runOnLoop(writer::close);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    super.channelReadComplete(context);
+    PacedLoop paced = pacedLoop.get();
+    if (paced != null && !isMoving && !writer.isWriting() && channel.isActive()) {
+      EventLoop target = paced.selectLoop(homeLoop, lastDelayNanos);
+      if (!target.inEventLoop()) {
+        moveToLoop(target);
+      }
+    }
+  }
+
+  /**
+   * The registration passes this object to {@code target}, and the tasks of running requests follow.
+   * The writer is detached until then, so that no loop has a write of the channel in progress.
+   */
+  private void moveToLoop(EventLoop target) {
+    isMoving = true;
+    writer.detach();
+    channel.deregister().addListener(_ -> target.register(channel).addListener(_ -> {
+      isMoving = false;
+      writer.attach(channel);
+    }));
   }
 
   @Override
@@ -135,6 +169,7 @@ final class ServerConnection extends FrameReader {
       return;
     }
     long delayNanos = CallIds.getDelayNanos(callId);
+    lastDelayNanos = delayNanos;
     RunningRequest running =
         new RunningRequest(
             callId, requestBytes, delayNanos == 0 ? 0 : coalescer.recordRequest(delayNanos));

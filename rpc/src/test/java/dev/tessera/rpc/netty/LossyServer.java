@@ -41,7 +41,7 @@ final class LossyServer implements AutoCloseable {
                                 channel,
                                 _ -> registration,
                                 new ThrottledLog(LossyServer.class),
-                                "test"));
+                                "test", () -> null));
                   }
                 })
             .bind(InetAddress.getLoopbackAddress(), 0)

@@ -39,7 +39,7 @@ class PollingIoHandlerTest {
               return false;
             }
           },
-          () -> periodNanos);
+          () -> periodNanos, 3);
 
   private boolean runAndCheckBlocked() {
     handler.run(
