@@ -60,6 +60,12 @@ public final class HeartbeatDetector implements FailureDetector {
 
   private static final int SILENCE_TO_HEARTBEAT_PERIOD_RATIO = 4;
   private static final long MAX_HEARTBEAT_PERIOD_MILLIS = 250;
+  /** The longest pause between the checks of a peer that is alive and has only old calls. */
+  private static final long MAX_RECHECK_MILLIS = 400;
+
+  /** Calls with this period reveal the return of a suspected peer for which nobody waits. */
+  private static final long MAX_CALL_PERIOD_MILLIS = 1_200;
+
   private static final Logger LOG = LoggerFactory.getLogger(HeartbeatDetector.class);
 
   private final Scheduler scheduler;
@@ -114,6 +120,7 @@ public final class HeartbeatDetector implements FailureDetector {
       return false;
     }
     peer.recordUse();
+    peer.lastQueryMillis = tickClockMillis;
     return true;
   }
 
@@ -198,6 +205,8 @@ public final class HeartbeatDetector implements FailureDetector {
     private volatile boolean isSuspected;
     private volatile long lastUseMillis = tickClockMillis;
     private volatile long watchDeadlineMillis;
+    private volatile long lastCallMillis = -RETENTION_MILLIS;
+    private volatile long lastQueryMillis = -RETENTION_MILLIS;
     private long lastResponseMillis = NEVER;
     private volatile long silenceMillis;
     private long nextHeartbeatMillis;
@@ -218,6 +227,10 @@ public final class HeartbeatDetector implements FailureDetector {
     }
 
     void trackCall(CompletableFuture<?> result) {
+      long nowMillis = tickClockMillis;
+      if (lastCallMillis != nowMillis) {
+        lastCallMillis = nowMillis;
+      }
       pendingCallCount.incrementAndGet();
       Futures.onComplete(
           result,
@@ -260,10 +273,10 @@ public final class HeartbeatDetector implements FailureDetector {
         // A call that is pending at one tick may have only just started.
         if (tickClockMillis >= nextHeartbeatMillis
             && (isWatched() || silenceMillis > TICK_MILLIS)) {
-          if (isSuspected) {
-            limiter.addCandidate(address, silenceMillis, this::sendHeartbeat);
-          } else {
+          if (!isSuspected) {
             sendHeartbeat();
+          } else if (!isCheckedByCalls()) {
+            limiter.addCandidate(address, silenceMillis, this::sendHeartbeat);
           }
         }
       }
@@ -273,8 +286,23 @@ public final class HeartbeatDetector implements FailureDetector {
       return silenceMillis > 0
           || isSuspected
           || isProbed.get()
-          || pendingCallCount.get() > 0
+          || (pendingCallCount.get() > 0 && isRecheckDue())
           || isWatched();
+    }
+
+    /**
+     * A peer that has responded since its newest call is checked again when that call is twice as
+     * old, so the heartbeats for a slow call do not grow in proportion to its latency.
+     */
+    private boolean isRecheckDue() {
+      return tickClockMillis - lastResponseMillis
+          >= Math.min(lastResponseMillis - lastCallMillis, MAX_RECHECK_MILLIS);
+    }
+
+    private boolean isCheckedByCalls() {
+      return tickClockMillis - lastCallMillis <= MAX_CALL_PERIOD_MILLIS
+          && tickClockMillis - lastQueryMillis > WATCH_MILLIS
+          && !isWatched();
     }
 
     private boolean isWatched() {

@@ -80,6 +80,28 @@ class HeartbeatDetectorTest implements Scheduler, RpcClient {
   }
 
   @Test
+  void sendsFewHeartbeatsForASlowCall() {
+    workMillis = 900;
+    sendRequests(10);
+    advanceClock(2_000);
+
+    assertThat(heartbeatCount).isBetween(1, 4);
+  }
+
+  @Test
+  void suspectsPeerAsFastAfterANewCallBesideASlowOne() {
+    workMillis = 900;
+    sendRequests(10);
+    advanceClock(600);
+
+    peerResumeMillis = nowMillis + 3_000;
+    sendRequests(10);
+    advanceClock(MIN_TIMEOUT_MILLIS + TICK_MILLIS);
+
+    assertThat(detector.isSuspected(PEER)).isTrue();
+  }
+
+  @Test
   void monitorsIdlePeerOnlyWhileWatched() {
     detector.watchPeer(PEER);
     advanceClock(1_100);
@@ -228,7 +250,6 @@ class HeartbeatDetectorTest implements Scheduler, RpcClient {
   }
 
   @Test
-  @ExpectedFailure("A lost observer gets four heartbeats beside each report of a disk generation")
   void sendsLostObserversNoMoreHeartbeatsThanReports() {
     reportToLostObservers(5);
     heartbeatCount = 0;

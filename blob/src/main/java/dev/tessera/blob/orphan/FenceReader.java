@@ -20,16 +20,25 @@ import org.slf4j.LoggerFactory;
 public final class FenceReader {
   private static final Logger LOG = LoggerFactory.getLogger(FenceReader.class);
 
+  /** The mean number of nodes that read a fence in a round. The others learn it by gossip. */
+  private static final int READER_COUNT = 8;
+
   private final Peers peers;
   private final UploadGeneration generation;
+  private boolean hasReadFence;
 
   public FenceReader(Peers peers, UploadGeneration generation) {
     this.peers = peers;
     this.generation = generation;
   }
 
-  /** Reads the fence of a random group that owns a range. Blocks. */
+  /** Reads the fence of a random group that owns a range, at first in every round. Blocks. */
   public void readFences() throws InterruptedException {
+    if (hasReadFence
+        && ThreadLocalRandom.current().nextDouble() * peers.listLiveReplicas().size()
+            > READER_COUNT) {
+      return;
+    }
     List<NodeRef> nodes =
         peers.getMap().groups().stream().flatMap(group -> group.replicas().stream()).toList();
     if (nodes.isEmpty()) {
@@ -47,6 +56,7 @@ public final class FenceReader {
         ScanRequest request =
             new ScanRequest(status.groupId(), range, /* includeBlobs= */ false, 0);
         generation.advanceTo(peers.callNode(node, MetadataRpc.SCAN_RANGE, request).minGeneration());
+        hasReadFence = true;
       }
     } catch (RpcException failure) {
       LOG.debug("Cannot read the fences of node={}: {}", node, failure.getMessage());

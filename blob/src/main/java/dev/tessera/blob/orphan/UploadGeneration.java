@@ -1,5 +1,6 @@
 package dev.tessera.blob.orphan;
 
+import java.util.ArrayList;
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.orphan.OrphanRpc.Generation;
@@ -52,9 +53,9 @@ public final class UploadGeneration {
     return new GenerationState(highest, leases.getLowestUploadGeneration());
   }
 
-  /** Exchanges generations with a random node, so that a new or restarted one catches up. */
+  /** Exchanges generations with a neighbor, so that a new or restarted node catches up. */
   public void gossipGeneration(Peers peers) throws InterruptedException {
-    List<NodeRef> nodes = peers.listLiveReplicas();
+    List<NodeRef> nodes = selectNeighbors(peers.listLiveReplicas(), peers.self().id());
     if (!nodes.isEmpty()) {
       NodeRef node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
       try {
@@ -66,5 +67,23 @@ public final class UploadGeneration {
         LOG.debug("Cannot exchange generations with node={}: {}", node, failure.getMessage());
       }
     }
+  }
+
+  /**
+   * Returns the nodes that follow {@code selfId} at the distances 1, 2, 4 and so on. A generation
+   * spreads over these in a logarithmic number of rounds, and their connections stay open.
+   *
+   * @param nodes in the order of IDs
+   */
+  static List<NodeRef> selectNeighbors(List<NodeRef> nodes, int selfId) {
+    int nextIndex = (int) nodes.stream().filter(node -> node.id() <= selfId).count();
+    List<NodeRef> neighbors = new ArrayList<>();
+    for (int distance = 1; distance <= nodes.size(); distance *= 2) {
+      NodeRef node = nodes.get((nextIndex + distance - 1) % nodes.size());
+      if (node.id() != selfId || nodes.size() == 1) {
+        neighbors.add(node);
+      }
+    }
+    return neighbors;
   }
 }

@@ -1,5 +1,9 @@
 package dev.tessera.coordinator.client;
 
+import dev.tessera.rpc.NodeRef;
+import java.util.stream.Collectors;
+import java.util.Collections;
+import java.util.ArrayList;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeInfo;
@@ -16,6 +20,11 @@ import java.util.Set;
  */
 final class PeerProber {
   private static final int MAX_PROBES_PER_ROUND = 8;
+
+  /** The gateways divide the nodes without metadata, each of which gets this many probers. */
+  private static final int PROBERS_PER_BLOB_NODE = 3;
+
+  private static final int MIN_PROBED_BLOB_NODE_COUNT = 32;
   private static final int MAX_REPORTED_NODE_COUNT = 1_024;
 
   private final FailureDetector detector;
@@ -54,7 +63,7 @@ final class PeerProber {
   }
 
   /** A gateway needs all storage nodes and witnesses. These need the members of their groups. */
-  private List<String> listPeerAddresses(ClusterMap map) {
+  List<String> listPeerAddresses(ClusterMap map) {
     Set<Integer> groupPeerIds = new HashSet<>();
     for (GroupPlacement group : map.groups()) {
       Set<Integer> memberIds = new HashSet<>(List.of(group.preferredWitness()));
@@ -63,10 +72,37 @@ final class PeerProber {
         groupPeerIds.addAll(memberIds);
       }
     }
+    Set<Integer> skippedIds = self.role() == Role.GATEWAY ? listSkippedBlobNodeIds(map) : Set.of();
     return map.nodes().stream()
         .filter(node -> node.live() && (node.role() == Role.STORAGE || node.role() == Role.WITNESS))
         .filter(node -> self.role() == Role.GATEWAY || groupPeerIds.contains(node.ref().id()))
+        .filter(node -> !skippedIds.contains(node.ref().id()))
         .map(node -> node.ref().address())
         .toList();
+  }
+
+  /** A gateway's share is small enough that its probes keep their connections open. */
+  private Set<Integer> listSkippedBlobNodeIds(ClusterMap map) {
+    List<Integer> blobNodeIds = listLiveIds(map, Role.STORAGE);
+    map.groups()
+        .forEach(group -> blobNodeIds.removeAll(group.replicas().stream().map(NodeRef::id).toList()));
+    List<Integer> gatewayIds = listLiveIds(map, Role.GATEWAY);
+    int gatewayCount = Math.max(1, gatewayIds.size());
+    int probedCount =
+        Math.max(
+            MIN_PROBED_BLOB_NODE_COUNT,
+            Math.ceilDiv(PROBERS_PER_BLOB_NODE * blobNodeIds.size(), gatewayCount));
+    Collections.rotate(
+        blobNodeIds, -gatewayIds.indexOf(self.ref().id()) * blobNodeIds.size() / gatewayCount);
+    return Set.copyOf(
+        blobNodeIds.subList(Math.min(probedCount, blobNodeIds.size()), blobNodeIds.size()));
+  }
+
+  private static List<Integer> listLiveIds(ClusterMap map, Role role) {
+    return map.nodes().stream()
+        .filter(node -> node.live() && node.role() == role)
+        .map(node -> node.ref().id())
+        .sorted()
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 }

@@ -33,11 +33,17 @@ public final class GarbageDrain {
   private static final long GRACE_MILLIS = 10_000;
 
   private static final long PERIOD_MILLIS = 500;
+
+  /** A drain that calls many nodes postpones the next, so that its calls do not grow with them. */
+  private static final long PAUSE_MILLIS_PER_NODE = 100;
+
+  private static final long MAX_PAUSE_MILLIS = 20_000;
   private static final long BACKLOG_PERIOD_MILLIS = 1_000;
 
   private final LeaderTerm term;
   private final DeletionSender sender;
   private final BacklogDelivery backlogs;
+  private long nextDrainMillis = Long.MIN_VALUE;
 
   public GarbageDrain(LeaderTerm term) {
     this.term = term;
@@ -52,7 +58,7 @@ public final class GarbageDrain {
 
   /** Drains all blobs whose grace period has ended. */
   private CompletableFuture<Empty> drainQueue() {
-    if (term.getState().garbage().isEmpty()) {
+    if (term.getState().garbage().isEmpty() || term.getMillis() < nextDrainMillis) {
       return completedFuture(Empty.INSTANCE);
     }
     long maxClockMillis = term.getState().clockMillis() - GRACE_MILLIS;
@@ -118,6 +124,8 @@ public final class GarbageDrain {
                   .computeIfAbsent(node, _ -> new ArrayList<>())
                   .addAll(blobsByVolumeId.getOrDefault(volume.id(), List.of())));
     }
+    nextDrainMillis =
+        term.getMillis() + Math.min(PAUSE_MILLIS_PER_NODE * blobsByNode.size(), MAX_PAUSE_MILLIS);
     // A volume that a resume has lost may never return. If it does, its nodes sweep it.
     Set<Integer> pendingVolumeIds =
         new TreeSet<>(map.followsResume() ? Set.of() : blobsByVolumeId.keySet());
