@@ -17,13 +17,13 @@ import java.util.function.IntSupplier;
 public final class AdaptiveBatchPolicy implements BatchPolicy {
   private static final long SAMPLE_PERIOD_MILLIS = 50;
 
-  /** The delay if each peer gets 1,000 requests/s. The property is for experiments. */
+  /** The delay if each peer gets 1,000 requests/s. */
   private static final double BASE_DELAY_NANOS =
-      1_000.0 * Integer.getInteger("tessera.batch.baseDelayMicros", 4_500);
+      4_500_000;
 
-  /** The delay is at least this share of the mean latency. The property is for experiments. */
+  /** The delay is at least this share of the mean latency. */
   private static final double MIN_LATENCY_SHARE =
-      Integer.getInteger("tessera.batch.latencyPercent", 25) / 100.0;
+      0.25;
 
   /** A read can wait for three flushes, so a small cluster with short round trips needs this. */
   private static final long MAX_DELAY_NANOS_PER_PEER = 350_000;
@@ -47,10 +47,10 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
 
   /**
    * This share applies until a flush has {@link #SCARCE_REQUESTS_PER_PEER}, because the packets of
-   * smaller ones congest the network for longer than the delay. The property is for experiments.
+   * smaller ones congest the network for longer than the delay.
    */
   private static final double MAX_SCARCE_PENDING_SHARE =
-      Integer.getInteger("tessera.batch.pendingPercent", 40) / 100.0;
+      0.4;
 
   private static final int SCARCE_REQUESTS_PER_PEER = 6;
 

@@ -41,6 +41,7 @@ public final class BatchLoop {
   private final Queue<BatchQueue<?>> readyWriteQueues = new ArrayDeque<>();
   private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
   private int flushesSinceWrites;
+  private long flushNumber;
 
   private BatchLoop(
       Scheduler scheduler, BatchPolicy policy, boolean isShared, MeterRegistry metrics) {
@@ -73,6 +74,11 @@ public final class BatchLoop {
   /** Returns the meter for the requests that start on this loop's scheduler. */
   public RequestMeter getMeter() {
     return meter;
+  }
+
+  /** Returns the number of the running flush, or else of the last one. */
+  public long getFlushNumber() {
+    return flushNumber;
   }
 
   /** Returns whether items wait for others here. Callable from any thread. */
@@ -136,6 +142,7 @@ public final class BatchLoop {
   private void flushQueues() {
     long delayNanos = getDelayNanos();
     long startNanos = scheduler.getNanos();
+    flushNumber++;
     for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
       runTask(task);
     }

@@ -9,12 +9,8 @@ final class CallIds {
   private static final long DELAY_UNIT_NANOS = 125_000;
   private static final long MAX_DELAY_UNITS = Byte.MAX_VALUE;
 
-  /**
-   * With a shorter delay, responses are worth neither a timer nor the wait. The property is for
-   * experiments.
-   */
-  private static final long MIN_DELAY_NANOS =
-      1_000L * Integer.getInteger("tessera.batch.minCoalescingMicros", 2_000);
+  /** With a shorter delay, responses are worth neither a timer nor the wait. */
+  private static final long MIN_DELAY_NANOS = 2_000_000;
 
   private CallIds() {}
 

@@ -1,5 +1,7 @@
 package dev.tessera.gateway.metadata.directory;
 
+import java.util.Map;
+import java.util.HashMap;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.gateway.hedge.HedgePolicy;
@@ -52,6 +54,7 @@ public final class GroupCalls {
   private final HedgePolicy validationPolicy;
   private final HedgePolicy refillPolicy;
   private final List<Call> calls = new ArrayList<>();
+  private final Map<NodeRef, Long> lastFlushNumbers = new HashMap<>();
   private List<Runnable> retries = new ArrayList<>();
   private double usualLatencyMillis;
 
@@ -108,7 +111,14 @@ public final class GroupCalls {
   /** Calls {@code node} with a request that concerns several groups. */
   public <Q, R> CompletableFuture<R> callNode(
       NodeRef node, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    lastFlushNumbers.put(node, loop.getFlushNumber());
     return rpc.call(node.address(), method, request, timeoutMillis);
+  }
+
+  /** Returns whether the running flush already has a packet for {@code node}. */
+  public boolean isCalledInFlush(NodeRef node) {
+    Long flushNumber = lastFlushNumbers.get(node);
+    return flushNumber != null && flushNumber == loop.getFlushNumber();
   }
 
   /** Treats {@code result} like that of {@link #callInEpoch}, to {@code node} or to several. */
@@ -170,7 +180,7 @@ public final class GroupCalls {
       return failedFuture(createObsoleteException(groupId));
     }
     // A copy, so that an obsolete call's outcome still reaches the failure detector.
-    CompletableFuture<R> result = rpc.call(node.address(), method, request, timeoutMillis).copy();
+    CompletableFuture<R> result = callNode(node, method, request, timeoutMillis).copy();
     watchCall(groupId, node, isCurrent, result);
     return result;
   }
@@ -199,6 +209,7 @@ public final class GroupCalls {
       }
     }
     calls.removeIf(call -> call.result().isDone());
+    lastFlushNumbers.clear();
     if (!calls.isEmpty()) {
       scheduler.schedule(HedgePolicy.TICK_MILLIS, this::checkRoutes);
     }

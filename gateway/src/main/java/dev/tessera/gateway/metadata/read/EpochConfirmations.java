@@ -1,5 +1,8 @@
 package dev.tessera.gateway.metadata.read;
 
+import dev.tessera.gateway.hedge.PeerState;
+import java.util.Set;
+import java.util.HashSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.metadata.directory.GroupCalls;
@@ -24,16 +27,22 @@ import java.util.concurrent.CompletableFuture;
  * Asks fence sets whether their epochs are still open, with one call to each storage node for all
  * groups of a flush. A read joins only a round that has not been sent, because an earlier
  * confirmation may predate a seal and a write that the read must see.
+ *
+ * <p>A busy gateway with many peers asks the nodes that get a packet anyway, and others only to
+ * complete a majority. It asks the rest when a call fails or is overdue.
  */
 final class EpochConfirmations {
   private static final BatchQueue.Kind KIND =
       new BatchQueue.Kind("confirmations", /* hasWrites= */ false, 1_024, 2);
+  private static final BatchQueue.Kind ROUNDS =
+      new BatchQueue.Kind("rounds", /* hasWrites= */ false, 1_024, 2);
 
-  /** One question to each unsuspected member of a fence set. */
-  static final class Round {
+  /** One question to the unsuspected members of a fence set. */
+  final class Round {
     private final GroupEpoch epoch;
     private final CompletableFuture<Empty> result = new CompletableFuture<>();
     private final List<Runnable> overdueListeners = new ArrayList<>(1);
+    private final List<NodeRef> unaskedNodes = new ArrayList<>(3);
     private int missingCount;
     private int awaitedCount;
     private boolean isSent;
@@ -53,8 +62,22 @@ final class EpochConfirmations {
       overdueListeners.add(listener);
     }
 
+    private void askNode(NodeRef node) {
+      unaskedNodes.remove(node);
+      queues.computeIfAbsent(node, EpochConfirmations.this::createQueue).add(this);
+    }
+
+    private void askRemainingNodes() {
+      while (!unaskedNodes.isEmpty() && !result.isDone()) {
+        askNode(unaskedNodes.getLast());
+      }
+    }
+
     private void recordResponse(boolean isOpen) {
       awaitedCount--;
+      if (!isOpen) {
+        askRemainingNodes();
+      }
       if (isOpen && --missingCount == 0) {
         result.complete(Empty.INSTANCE);
       } else {
@@ -70,7 +93,9 @@ final class EpochConfirmations {
     }
 
     private void reportOverdue() {
-      if (!result.isDone()) {
+      if (!unaskedNodes.isEmpty()) {
+        askRemainingNodes();
+      } else if (!result.isDone()) {
         overdueListeners.forEach(Runnable::run);
       }
     }
@@ -80,8 +105,12 @@ final class EpochConfirmations {
   private final Map<NodeRef, BatchQueue<Round>> queues = new HashMap<>();
   private final Map<Integer, Round> lastRoundsByGroup = new HashMap<>();
 
+  /** Its batch follows the flush's writes and refills, whose queues were ready before. */
+  private final BatchQueue<Round> unassignedRounds;
+
   EpochConfirmations(GroupCalls calls) {
     this.calls = calls;
+    unassignedRounds = new BatchQueue<>(calls.getLoop(), ROUNDS, _ -> 1, this::assignRounds);
   }
 
   /**
@@ -113,12 +142,44 @@ final class EpochConfirmations {
     for (NodeRef node : record.fenceSet()) {
       if (!calls.getValidationPolicy().isSuspected(node)) {
         round.awaitedCount++;
-        queues.computeIfAbsent(node, this::createQueue).add(round);
+        round.unaskedNodes.add(node);
       }
     }
     round.failIfImpossible();
+    if (calls.getLoop().getPolicy().areCallsCheap()) {
+      round.askRemainingNodes();
+    } else {
+      unassignedRounds.add(round);
+    }
     calls.failAfterEpoch(groupId, record.epoch(), /* node= */ null, round.result);
     return round;
+  }
+
+  /** A node that has recently been overdue is asked, but is not part of the expected majority. */
+  private CompletableFuture<?> assignRounds(List<Round> rounds) {
+    Set<NodeRef> addedNodes = new HashSet<>();
+    for (Round round : rounds) {
+      int lackingCount = round.missingCount;
+      for (NodeRef node : List.copyOf(round.unaskedNodes)) {
+        if (!isHealthy(node) || calls.isCalledInFlush(node) || addedNodes.contains(node)) {
+          lackingCount -= isHealthy(node) ? 1 : 0;
+          round.askNode(node);
+        }
+      }
+      // Gateways differ in their flush numbers, which spreads the additional packets.
+      for (; lackingCount > 0 && !round.unaskedNodes.isEmpty(); lackingCount--) {
+        NodeRef node =
+            round.unaskedNodes.get(
+                Math.floorMod(calls.getLoop().getFlushNumber(), round.unaskedNodes.size()));
+        addedNodes.add(node);
+        round.askNode(node);
+      }
+    }
+    return completedFuture(Empty.INSTANCE);
+  }
+
+  private boolean isHealthy(NodeRef node) {
+    return calls.getValidationPolicy().getState(node) == PeerState.HEALTHY;
   }
 
   private BatchQueue<Round> createQueue(NodeRef node) {
