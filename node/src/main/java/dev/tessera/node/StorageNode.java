@@ -1,6 +1,5 @@
 package dev.tessera.node;
 
-import dev.tessera.rpc.netty.NettyScheduler;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -29,6 +28,7 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.raft.jraft.RaftSettings;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.netty.PacedLoop;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
@@ -201,7 +201,7 @@ public final class StorageNode extends NodeCommand {
       CoordinatorClient coordinator,
       long rowCacheBytes,
       CompletableFuture<LocalBlobs> localBlobs) {
-    RpcLoop loop = node.wrapLoop(new NettyScheduler(node.getServer().startPacedLoop("metadata")));
+    RpcLoop loop = node.wrapLoop(node.getServer().startPacedLoop("metadata"));
     node.startWitness(
         node.shareServerLoop(),
         disk.self(),
@@ -215,7 +215,7 @@ public final class StorageNode extends NodeCommand {
                 disk.self(),
                 loop.scheduler(),
                 loop.client(),
-                createReadPool("metadata-read-", readThreadCount),
+                PacedLoop.coalesceTasks(createReadPool("metadata-read-", readThreadCount)),
                 createReadPool("metadata-list-", Math.ceilDiv(readThreadCount, 2)),
                 new ScanExecutor(),
                 new ObjectRowCache(rowCacheBytes, Arena.global()),

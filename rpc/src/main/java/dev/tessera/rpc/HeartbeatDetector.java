@@ -60,6 +60,7 @@ public final class HeartbeatDetector implements FailureDetector {
 
   private static final int SILENCE_TO_HEARTBEAT_PERIOD_RATIO = 4;
   private static final long MAX_HEARTBEAT_PERIOD_MILLIS = 250;
+
   /** The longest pause between the checks of a peer that is alive and has only old calls. */
   private static final long MAX_RECHECK_MILLIS = 400;
 

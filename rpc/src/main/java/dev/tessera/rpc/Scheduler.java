@@ -23,6 +23,11 @@ public interface Scheduler extends Executor {
     return schedule(Math.ceilDiv(delayNanos, 1_000_000), task);
   }
 
+  /** Returns the shortest recent delay of the batching clients that this scheduler serves, or 0. */
+  default long getClientDelayNanos() {
+    return 0;
+  }
+
   /** Runs {@code task} every {@code periodMillis}, starting one period from now. */
   default void scheduleRepeating(long periodMillis, Runnable task) {
     schedule(

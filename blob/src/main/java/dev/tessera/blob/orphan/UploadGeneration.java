@@ -1,6 +1,5 @@
 package dev.tessera.blob.orphan;
 
-import java.util.ArrayList;
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.orphan.OrphanRpc.Generation;
@@ -9,6 +8,7 @@ import dev.tessera.blob.store.BlobIndex;
 import dev.tessera.blob.store.BlobIndex.Property;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;

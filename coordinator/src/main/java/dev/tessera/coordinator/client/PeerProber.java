@@ -1,18 +1,18 @@
 package dev.tessera.coordinator.client;
 
-import dev.tessera.rpc.NodeRef;
-import java.util.stream.Collectors;
-import java.util.Collections;
-import java.util.ArrayList;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import dev.tessera.protocol.cluster.NodeReport;
 import dev.tessera.rpc.FailureDetector;
+import dev.tessera.rpc.NodeRef;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Makes the failure detector check the peers that a request would need, so that an idle node finds
@@ -85,7 +85,8 @@ final class PeerProber {
   private Set<Integer> listSkippedBlobNodeIds(ClusterMap map) {
     List<Integer> blobNodeIds = listLiveIds(map, Role.STORAGE);
     map.groups()
-        .forEach(group -> blobNodeIds.removeAll(group.replicas().stream().map(NodeRef::id).toList()));
+        .forEach(
+            group -> blobNodeIds.removeAll(group.replicas().stream().map(NodeRef::id).toList()));
     List<Integer> gatewayIds = listLiveIds(map, Role.GATEWAY);
     int gatewayCount = Math.max(1, gatewayIds.size());
     int probedCount =

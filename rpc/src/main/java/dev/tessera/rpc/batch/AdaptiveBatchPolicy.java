@@ -18,12 +18,10 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
   private static final long SAMPLE_PERIOD_MILLIS = 50;
 
   /** The delay if each peer gets 1,000 requests/s. */
-  private static final double BASE_DELAY_NANOS =
-      4_500_000;
+  private static final double BASE_DELAY_NANOS = 4_500_000;
 
   /** The delay is at least this share of the mean latency. */
-  private static final double MIN_LATENCY_SHARE =
-      0.25;
+  private static final double MIN_LATENCY_SHARE = 0.25;
 
   /** A read can wait for three flushes, so a small cluster with short round trips needs this. */
   private static final long MAX_DELAY_NANOS_PER_PEER = 350_000;
@@ -49,8 +47,7 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
    * This share applies until a flush has {@link #SCARCE_REQUESTS_PER_PEER}, because the packets of
    * smaller ones congest the network for longer than the delay.
    */
-  private static final double MAX_SCARCE_PENDING_SHARE =
-      0.4;
+  private static final double MAX_SCARCE_PENDING_SHARE = 0.4;
 
   private static final int SCARCE_REQUESTS_PER_PEER = 6;
 

@@ -30,7 +30,9 @@ public final class ResponseCoalescer {
     this.flushResponses = flushResponses;
   }
 
-  /** Returns the period with which a server may poll, so that a window has ended at its next poll. */
+  /**
+   * Returns the period with which a server may poll, so that a window has ended at its next poll.
+   */
   public static long getPollPeriodNanos(long delayNanos) {
     return delayNanos / (WINDOWS_PER_DELAY - 1);
   }

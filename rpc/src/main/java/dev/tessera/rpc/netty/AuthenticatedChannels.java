@@ -1,12 +1,11 @@
 package dev.tessera.rpc.netty;
 
-import java.util.concurrent.CompletableFuture;
 import io.netty.channel.Channel;
-import io.netty.util.concurrent.Future;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -43,7 +42,8 @@ final class AuthenticatedChannels {
             new PeerRejectedException(PeerRejectedException.REMOVED_KEY);
         CompletableFuture<Object> rejected = new CompletableFuture<>();
         channel.closeFuture().addListener(rejected::complete);
-        new ChannelScheduler(channel).execute(() -> rejected.complete(channel.pipeline().fireExceptionCaught(rejection)));
+        new ChannelScheduler(channel)
+            .execute(() -> rejected.complete(channel.pipeline().fireExceptionCaught(rejection)));
         rejections.add(rejected);
       }
     });

@@ -43,7 +43,8 @@ public final class EventLoops {
     return createGroup(
         name,
         threadCount,
-        executor -> new PollingIoHandler(factory.newHandler(executor), periodNanos, minEventsPerPoll));
+        executor ->
+            new PollingIoHandler(factory.newHandler(executor), periodNanos, minEventsPerPoll));
   }
 
   private static EventLoopGroup createGroup(

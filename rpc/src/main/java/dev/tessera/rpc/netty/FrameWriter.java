@@ -1,10 +1,10 @@
 package dev.tessera.rpc.netty;
 
-import dev.tessera.rpc.Scheduler;
 import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.FileRange;
 import dev.tessera.rpc.RawPayload;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -204,10 +204,12 @@ final class FrameWriter {
     for (Object batch = batches.poll(); batch != null; batch = batches.poll()) {
       int batchBytes = getLength(batch);
       channelWriteCount++;
-      channel.write(batch).addListener(_ -> {
-        channelWriteCount--;
-        queuedBytes -= batchBytes;
-      });
+      channel
+          .write(batch)
+          .addListener(_ -> {
+            channelWriteCount--;
+            queuedBytes -= batchBytes;
+          });
     }
     TransportMetrics.recordFlush();
     channel.flush();

@@ -97,14 +97,14 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
    * Starts an event loop, to which the connections of clients that flush on a timer move. A service
    * that runs on it gets their requests without a hand-off. The caller owns the loop.
    */
-  public EventLoop startPacedLoop(String name) {
+  public NettyScheduler startPacedLoop(String name) {
     if (pacedLoop != null) {
       throw new IllegalStateException("The server already has a paced loop: name=" + name);
     }
     PacedLoop loop = new PacedLoop(name);
     loop.start();
     pacedLoop = loop;
-    return loop.getEventLoop();
+    return loop.getScheduler();
   }
 
   /** Returns the bound {@code host:port}. */
@@ -125,7 +125,8 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
     Handshake.install(channel, channel.remoteAddress(), credentials, false);
     channel
         .pipeline()
-        .addLast(new ServerConnection(channel, this::findRegistration, log, roleName, () -> pacedLoop));
+        .addLast(
+            new ServerConnection(channel, this::findRegistration, log, roleName, () -> pacedLoop));
     channel.config().setAutoRead(true);
   }
 

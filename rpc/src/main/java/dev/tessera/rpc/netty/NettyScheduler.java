@@ -8,6 +8,7 @@ import dev.tessera.rpc.Scheduler;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.LongSupplier;
 
 /**
  * A {@link Scheduler} on a Netty event loop. An exception from a task goes to the thread's uncaught
@@ -15,9 +16,15 @@ import java.util.concurrent.RejectedExecutionException;
  */
 public final class NettyScheduler implements Scheduler {
   private final EventLoop eventLoop;
+  private final LongSupplier clientDelayNanos;
   private volatile boolean repeatsTasks = true;
 
   public NettyScheduler(EventLoop eventLoop) {
+    this(eventLoop, () -> 0);
+  }
+
+  NettyScheduler(EventLoop eventLoop, LongSupplier clientDelayNanos) {
+    this.clientDelayNanos = clientDelayNanos;
     this.eventLoop = eventLoop;
   }
 
@@ -33,6 +40,11 @@ public final class NettyScheduler implements Scheduler {
   @Override
   public long getNanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long getClientDelayNanos() {
+    return clientDelayNanos.getAsLong();
   }
 
   @Override

@@ -1,8 +1,13 @@
 package dev.tessera.rpc.netty;
 
+import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.batch.CoalescingExecutor;
 import dev.tessera.rpc.batch.ResponseCoalescer;
 import io.netty.channel.EventLoop;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop that serves the connections of clients that flush on a timer, and polls at a
@@ -10,41 +15,50 @@ import java.util.concurrent.atomic.AtomicInteger;
  * of other threads then wake a thread. While it is saturated, it returns connections to the
  * server's other loops.
  */
-final class PacedLoop {
+public final class PacedLoop {
   private static final long CHECK_PERIOD_MILLIS = 100;
   private static final double MAX_BUSY_SHARE_FOR_ARRIVALS = 0.65;
   private static final double MIN_BUSY_SHARE_FOR_DEPARTURES = 0.85;
   private static final int MAX_MOVES_PER_CHECK = 4;
 
-  /** The shortest delay of a client counts for one to two of these periods. */
-  private static final long DELAY_PERIOD_NANOS = 50_000_000;
-
   /** A packet would otherwise also cause a timer's or a completion's wake-up. */
   private static final int MIN_EVENTS_PER_POLL = 1;
 
+  private static final long NO_DELAY = Long.MAX_VALUE;
+  private static final ThreadLocal<@Nullable Scheduler> CURRENT = new ThreadLocal<>();
+
   private final EventLoop eventLoop;
+  private final NettyScheduler scheduler;
   private final AtomicInteger arrivalPermits = new AtomicInteger(MAX_MOVES_PER_CHECK);
+
+  // The delays of all connections in this period and the one before.
+  private final AtomicLong currentMinDelayNanos = new AtomicLong(NO_DELAY);
+  private volatile long previousMinDelayNanos = NO_DELAY;
 
   // Confined to the event loop.
   private int departurePermits;
   private long lastCheckNanos = System.nanoTime();
   private long lastBusyNanos;
-  private long delayPeriodStartNanos = lastCheckNanos;
-  private long currentMinDelayNanos = Long.MAX_VALUE;
-  private long previousMinDelayNanos = Long.MAX_VALUE;
 
   PacedLoop(String name) {
     eventLoop =
         EventLoops.createPollingGroup(name, 1, this::getPollPeriodNanos, MIN_EVENTS_PER_POLL)
             .next();
+    scheduler = new NettyScheduler(eventLoop, this::getClientDelayNanos);
+  }
+
+  /** Returns an executor for {@code pool} that coalesces the tasks of the process's paced loop. */
+  public static Executor coalesceTasks(Executor pool) {
+    return new CoalescingExecutor(pool, CURRENT::get);
   }
 
   void start() {
-    new NettyScheduler(eventLoop).scheduleRepeating(CHECK_PERIOD_MILLIS, this::updatePermits);
+    scheduler.execute(() -> CURRENT.set(scheduler));
+    scheduler.scheduleRepeating(CHECK_PERIOD_MILLIS, this::startPeriod);
   }
 
-  EventLoop getEventLoop() {
-    return eventLoop;
+  NettyScheduler getScheduler() {
+    return scheduler;
   }
 
   /**
@@ -56,12 +70,14 @@ final class PacedLoop {
     if (delayNanos == 0) {
       return homeLoop;
     }
+    if (delayNanos < currentMinDelayNanos.get()) {
+      currentMinDelayNanos.accumulateAndGet(delayNanos, Math::min);
+    }
     if (!eventLoop.inEventLoop()) {
       return arrivalPermits.get() > 0 && arrivalPermits.decrementAndGet() >= 0
           ? eventLoop
           : homeLoop;
     }
-    currentMinDelayNanos = Math.min(currentMinDelayNanos, delayNanos);
     if (departurePermits > 0) {
       departurePermits--;
       return homeLoop;
@@ -69,18 +85,17 @@ final class PacedLoop {
     return eventLoop;
   }
 
-  private long getPollPeriodNanos() {
-    long nowNanos = System.nanoTime();
-    if (nowNanos - delayPeriodStartNanos >= DELAY_PERIOD_NANOS) {
-      delayPeriodStartNanos = nowNanos;
-      previousMinDelayNanos = currentMinDelayNanos;
-      currentMinDelayNanos = Long.MAX_VALUE;
-    }
-    long delayNanos = Math.min(previousMinDelayNanos, currentMinDelayNanos);
-    return delayNanos == Long.MAX_VALUE ? 0 : ResponseCoalescer.getPollPeriodNanos(delayNanos);
+  private long getClientDelayNanos() {
+    long delayNanos = Math.min(previousMinDelayNanos, currentMinDelayNanos.get());
+    return delayNanos == NO_DELAY ? 0 : delayNanos;
   }
 
-  private void updatePermits() {
+  private long getPollPeriodNanos() {
+    return ResponseCoalescer.getPollPeriodNanos(getClientDelayNanos());
+  }
+
+  private void startPeriod() {
+    previousMinDelayNanos = currentMinDelayNanos.getAndSet(NO_DELAY);
     long nowNanos = System.nanoTime();
     long busyNanos = BusyClock.getCurrent().getNanosUntilNow();
     double busyShare = (double) (busyNanos - lastBusyNanos) / (nowNanos - lastCheckNanos);

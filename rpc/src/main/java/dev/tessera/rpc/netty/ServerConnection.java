@@ -1,7 +1,5 @@
 package dev.tessera.rpc.netty;
 
-import java.util.function.Supplier;
-import io.netty.channel.EventLoop;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.rpc.Codec;
@@ -19,12 +17,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.DefaultMessageSizeEstimator;
+import io.netty.channel.EventLoop;
 import io.netty.channel.MessageSizeEstimator;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -115,16 +115,22 @@ final class ServerConnection extends FrameReader {
   }
 
   /**
-   * The registration passes this object to {@code target}, and the tasks of running requests follow.
-   * The writer is detached until then, so that no loop has a write of the channel in progress.
+   * The registration passes this object to {@code target}, and the tasks of running requests
+   * follow. The writer is detached until then, so that no loop has a write of the channel in
+   * progress.
    */
   private void moveToLoop(EventLoop target) {
     isMoving = true;
     writer.detach();
-    channel.deregister().addListener(_ -> target.register(channel).addListener(_ -> {
-      isMoving = false;
-      writer.attach(channel);
-    }));
+    channel
+        .deregister()
+        .addListener(_ ->
+            target
+                .register(channel)
+                .addListener(_ -> {
+                  isMoving = false;
+                  writer.attach(channel);
+                }));
   }
 
   @Override

@@ -41,7 +41,8 @@ final class LossyServer implements AutoCloseable {
                                 channel,
                                 _ -> registration,
                                 new ThrottledLog(LossyServer.class),
-                                "test", () -> null));
+                                "test",
+                                () -> null));
                   }
                 })
             .bind(InetAddress.getLoopbackAddress(), 0)

@@ -30,6 +30,7 @@ class PacedLoopTest extends TransportFixture {
   private static final Text HOME = new Text("home");
 
   private volatile long delayNanos;
+  private NettyScheduler pacedScheduler;
   private EventLoop pacedLoop;
 
   @AfterEach
@@ -45,9 +46,14 @@ class PacedLoopTest extends TransportFixture {
 
     delayNanos = DELAY_NANOS;
     awaitLoop(PACED);
+    await()
+        .until(() ->
+            call(ECHO, HELLO).thenApply(_ -> pacedScheduler.getClientDelayNanos()).join()
+                == DELAY_NANOS);
 
     delayNanos = 0;
     awaitLoop(HOME);
+    await().until(() -> pacedScheduler.getClientDelayNanos() == 0);
   }
 
   @Test
@@ -100,7 +106,8 @@ class PacedLoopTest extends TransportFixture {
     server.close();
     start(bothCredentials, bothCredentials, "127.0.0.1:0");
     client = new NettyRpcClient(scheduler, bothCredentials, () -> delayNanos);
-    pacedLoop = server.startPacedLoop("paced");
+    pacedScheduler = server.startPacedLoop("paced");
+    pacedLoop = pacedScheduler.getEventLoop();
     server.register(CUSTOM, _ -> completedFuture(pacedLoop.inEventLoop() ? PACED : HOME));
   }
 

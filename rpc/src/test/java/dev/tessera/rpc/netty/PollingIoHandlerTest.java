@@ -39,7 +39,8 @@ class PollingIoHandlerTest {
               return false;
             }
           },
-          () -> periodNanos, 3);
+          () -> periodNanos,
+          3);
 
   private boolean runAndCheckBlocked() {
     handler.run(

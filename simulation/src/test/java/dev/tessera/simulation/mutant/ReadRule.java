@@ -44,6 +44,11 @@ enum ReadRule implements Rule {
       new Patch(
           "EpochConfirmations", "missingCount = majority", "missingCount = $OFF ? 1 : majority"),
       replaceValue("EpochConfirmations", "reachableCount >= record.getMajority()", "true")),
+  UNASKED_REPLICA_CONFIRMS_NOTHING(
+      new Patch(
+          "EpochConfirmations",
+          "int lackingCount = round.missingCount;",
+          "if ($OFF) { round.missingCount = 1; } $0")),
   READ_JOINS_UNSENT_ROUND(replaceValue("EpochConfirmations", "!last.isSent", "true")),
   MISS_AWAITS_CONFIRMATION(
       replaceValue("ValidatedReads", "!confirmed", "!confirmed && !fromLeader")),

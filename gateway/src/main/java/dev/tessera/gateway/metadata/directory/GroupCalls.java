@@ -1,7 +1,5 @@
 package dev.tessera.gateway.metadata.directory;
 
-import java.util.Map;
-import java.util.HashMap;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.gateway.hedge.HedgePolicy;
@@ -15,7 +13,9 @@ import dev.tessera.rpc.Scheduler;
 import dev.tessera.rpc.batch.BatchLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;

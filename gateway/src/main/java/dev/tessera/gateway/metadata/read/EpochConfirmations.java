@@ -1,10 +1,8 @@
 package dev.tessera.gateway.metadata.read;
 
-import dev.tessera.gateway.hedge.PeerState;
-import java.util.Set;
-import java.util.HashSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.gateway.hedge.PeerState;
 import dev.tessera.gateway.metadata.directory.GroupCalls;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
@@ -19,8 +17,10 @@ import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.batch.BatchQueue;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**

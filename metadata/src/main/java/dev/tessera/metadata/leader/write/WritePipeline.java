@@ -38,6 +38,9 @@ public final class WritePipeline {
   /** This long after the start of a batch, the next is due whatever its size. */
   private static final long DUE_MILLIS = 8;
 
+  /** Gateways with a long delay extend that time to two of their flushes, up to this limit. */
+  private static final long MAX_DUE_MILLIS = 16;
+
   private static final long HEARTBEAT_PERIOD_MILLIS = 50;
 
   /** Receives the events of a pipeline. */
@@ -82,7 +85,7 @@ public final class WritePipeline {
 
     this.lastVersion = Versions.getOpenVersion(record.epoch());
     this.fence = fence;
-    this.lastBatchMillis = term.getMillis() - DUE_MILLIS;
+    this.lastBatchMillis = term.getMillis() - MAX_DUE_MILLIS;
     this.lastAdvanceMillis = term.getMillis() - HEARTBEAT_PERIOD_MILLIS;
   }
 
@@ -103,7 +106,7 @@ public final class WritePipeline {
     } else if (!isTimerScheduled && !queue.isEmpty() && queue.isDeferrable() && !isBatchDue()) {
       isTimerScheduled = true;
       term.schedule(
-          lastBatchMillis + DUE_MILLIS - term.getMillis(),
+          lastBatchMillis + getDueMillis() - term.getMillis(),
           () -> {
             isTimerScheduled = false;
             requestBatch();
@@ -131,7 +134,12 @@ public final class WritePipeline {
 
   private boolean isBatchDue() {
     return queue.getMutationCount() >= DUE_MUTATION_COUNT
-        || term.getMillis() - lastBatchMillis >= DUE_MILLIS;
+        || term.getMillis() - lastBatchMillis >= getDueMillis();
+  }
+
+  private long getDueMillis() {
+    long delayNanos = term.getNode().scheduler().getClientDelayNanos();
+    return Math.clamp(2 * delayNanos / 1_000_000, DUE_MILLIS, MAX_DUE_MILLIS);
   }
 
   private void startBatch() {
