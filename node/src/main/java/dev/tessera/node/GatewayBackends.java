@@ -1,5 +1,7 @@
 package dev.tessera.node;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.tessera.cache.BlobCache;
 import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.gateway.blob.BlobQueues;
@@ -10,6 +12,15 @@ import dev.tessera.gateway.metadata.client.ValidatingMetadataClient;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
 import dev.tessera.gateway.metadata.read.MetadataCache;
 import dev.tessera.gateway.operation.Backends;
+import dev.tessera.gateway.pool.OwnerTasks;
+import dev.tessera.gateway.pool.PoolMembership;
+import dev.tessera.gateway.pool.PoolQueues;
+import dev.tessera.gateway.pool.PoolServer;
+import dev.tessera.gateway.pool.PooledBlobClient;
+import dev.tessera.gateway.pool.ReceivedBlobs;
+import dev.tessera.gateway.pool.WriteRelayClient;
+import dev.tessera.protocol.pool.PoolRpc;
+import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.batch.BatchLoop;
 import dev.tessera.rpc.batch.BatchPolicy;
 import dev.tessera.rpc.netty.EventLoops;
@@ -21,7 +32,9 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Creates the cluster clients of a gateway's event loops, which share caches and batch loops. */
@@ -29,7 +42,13 @@ final class GatewayBackends {
   /** A request costs its S3 loop over six times the CPU time that it costs a shared loop. */
   private static final int S3_LOOPS_PER_SHARED_LOOP = 6;
 
-  private record Queues(MetadataQueues metadata, BlobQueues blobs) {}
+  private record Queues(BatchLoop loop, MetadataQueues metadata, BlobQueues blobs) {}
+
+  private record SharedQueues(Queues direct, PoolQueues pool) {}
+
+  /** The clients of one event loop, which use no other gateway. */
+  private record Clients(
+      BatchLoop loop, ValidatingMetadataClient metadata, ReplicatedBlobClient blobs) {}
 
   private final Node node;
   private final CoordinatorClient coordinator;
@@ -41,12 +60,14 @@ final class GatewayBackends {
   private final BlobCache blobCache;
   private final AtomicInteger uploadGeneration = new AtomicInteger();
   private final List<EventExecutor> s3Loops = new ArrayList<>();
-  private final List<Queues> sharedQueues = new ArrayList<>();
+  private final ReceivedBlobs receivedBlobs;
+  private final List<SharedQueues> sharedQueues = new ArrayList<>();
 
   GatewayBackends(
       Node node,
       CoordinatorClient coordinator,
       GroupDirectory directory,
+      PoolMembership membership,
       BatchPolicy policy,
       EventLoopGroup s3Group,
       long cacheBytes) {
@@ -61,13 +82,44 @@ final class GatewayBackends {
     Gauge.builder("tessera.cache.bytes", blobCache::getAllocatedBytes)
         .tag("cache", "blobs")
         .register(meters);
+    receivedBlobs = new ReceivedBlobs(blobCache, cacheBytes / 3 * 2);
     s3Group.forEach(s3Loops::add);
-    int sharedLoopCount = Math.ceilDiv(s3Loops.size(), S3_LOOPS_PER_SHARED_LOOP);
+    int sharedLoopCount = countSharedLoops(s3Loops.size());
     for (EventExecutor executor : EventLoops.createGroup("batch", sharedLoopCount)) {
       RpcLoop loop = node.wrapLoop(new NettyScheduler((EventLoop) executor), policy);
+      BatchLoop batchLoop = BatchLoop.createShared(loop.scheduler(), policy, meters);
+      PoolQueues pool = new PoolQueues(batchLoop, loop.client(), membership, loop.random(), meters);
       sharedQueues.add(
-          createQueues(loop, BatchLoop.createShared(loop.scheduler(), policy, meters)));
+          new SharedQueues(createQueues(loop, batchLoop, new WriteRelayClient(pool)), pool));
     }
+  }
+
+  static int countSharedLoops(int s3LoopCount) {
+    return Math.ceilDiv(s3LoopCount, S3_LOOPS_PER_SHARED_LOOP);
+  }
+
+  /** Runs other gateways' tasks on the loops of their connections, one for each shared loop. */
+  void startPoolServers() {
+    Map<EventExecutor, PoolServer> servers = new HashMap<>();
+    for (EventExecutor executor : node.getServerLoops()) {
+      RpcLoop loop = node.wrapLoop(new NettyScheduler((EventLoop) executor));
+      SharedQueues shared = sharedQueues.get(servers.size());
+      Clients clients = createClients(loop, shared);
+      OwnerTasks tasks =
+          new OwnerTasks(
+              loop.scheduler(), shared.pool(), directory, clients.metadata(), clients.blobs());
+      servers.put(executor, new PoolServer(loop.scheduler(), tasks));
+    }
+    ThreadLocal<PoolServer> currentServer =
+        ThreadLocal.withInitial(() ->
+            servers.get(
+                servers.keySet().stream()
+                    .filter(EventExecutor::inEventLoop)
+                    .findAny()
+                    .orElseThrow()));
+    node.getServer()
+        .register(
+            PoolRpc.EXCHANGE, batch -> completedFuture(currentServer.get().exchangeTasks(batch)));
   }
 
   /**
@@ -75,20 +127,32 @@ final class GatewayBackends {
    */
   Backends createBackends(EventLoop eventLoop) {
     RpcLoop loop = node.wrapLoop(new NettyScheduler(eventLoop));
-    Queues local = createQueues(loop, BatchLoop.createLocal(loop.scheduler(), policy, meters));
-    Queues shared = sharedQueues.get(s3Loops.indexOf(eventLoop) / S3_LOOPS_PER_SHARED_LOOP);
+    SharedQueues shared = sharedQueues.get(s3Loops.indexOf(eventLoop) / S3_LOOPS_PER_SHARED_LOOP);
+    Clients clients = createClients(loop, shared);
+    clients.metadata().joinPool(shared.pool(), receivedBlobs);
     return new Backends(
-        new ValidatingMetadataClient(local.metadata(), shared.metadata(), loop.random(), meters),
-        new ReplicatedBlobClient(local.blobs(), shared.blobs(), blobCache, meters),
+        clients.metadata(),
+        new PooledBlobClient(clients.loop(), shared.pool(), directory, clients.blobs()),
         coordinator.createBucketRegistry(loop.scheduler()),
         () -> coordinator.refreshState(loop.scheduler()),
         events -> coordinator.appendAuditEvents(loop.scheduler(), events),
         coordinator::findDeletedKey);
   }
 
-  private Queues createQueues(RpcLoop loop, BatchLoop batchLoop) {
+  private Clients createClients(RpcLoop loop, SharedQueues shared) {
+    Queues local =
+        createQueues(loop, BatchLoop.createLocal(loop.scheduler(), policy, meters), loop.client());
+    return new Clients(
+        local.loop(),
+        new ValidatingMetadataClient(
+            local.metadata(), shared.direct().metadata(), loop.random(), meters),
+        new ReplicatedBlobClient(local.blobs(), shared.direct().blobs(), blobCache, meters));
+  }
+
+  private Queues createQueues(RpcLoop loop, BatchLoop batchLoop, RpcClient metadataClient) {
     return new Queues(
-        new MetadataQueues(batchLoop, loop.client(), directory, metadataCache, loop.random()),
+        batchLoop,
+        new MetadataQueues(batchLoop, metadataClient, directory, metadataCache, loop.random()),
         new BlobQueues(
             batchLoop,
             loop.client(),

@@ -8,17 +8,20 @@ import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.gateway.Gateway;
 import dev.tessera.gateway.GatewaySettings;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
+import dev.tessera.gateway.pool.PoolMembership;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.pool.PoolRpc;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.batch.AdaptiveBatchPolicy;
 import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.EventLoops;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -37,6 +40,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** Assembles a gateway. Each event loop has its own clients, and all share the caches. */
 @Command(
@@ -93,6 +97,14 @@ public final class GatewayNode extends NodeCommand {
   @Option(names = "--access-log", description = "Log every S3 request.")
   boolean logsAccess;
 
+  // Off by default until a fleet has shown at which sizes it wins. It costs each request one more
+  // round trip, and cuts the storage nodes' packets and refills (journal/cache-pools.md).
+  @Option(
+      names = "--pool-size",
+      paramLabel = "N",
+      description = "Gateways that share their caches and storage connections; 0 for none.")
+  int poolSize;
+
   @Mixin CapacityOptions capacity = new CapacityOptions();
 
   GatewayNode() {
@@ -102,6 +114,10 @@ public final class GatewayNode extends NodeCommand {
   @Override
   void validateSettings(CommandSpec commandSpec, Node.Description description) {
     capacity.validateOptions(commandSpec);
+    if (poolSize < 0) {
+      throw new ParameterException(
+          commandSpec.commandLine(), "pool-size=" + poolSize + " must not be negative");
+    }
     if (certificateFile != null || keyFile != null) {
       Settings.requireValue(commandSpec, "tls-cert", certificateFile);
       Settings.requireValue(commandSpec, "tls-key", keyFile);
@@ -109,13 +125,20 @@ public final class GatewayNode extends NodeCommand {
   }
 
   @Override
+  int getServerThreadCount() {
+    return GatewayBackends.countSharedLoops(capacity.threadCount);
+  }
+
+  @Override
   List<Class<?>> listPreloadedClasses() {
-    return List.of(MetadataRpc.class, CoordinatorRpc.class, BlobRpc.class, WitnessRpc.class);
+    return List.of(
+        MetadataRpc.class, CoordinatorRpc.class, BlobRpc.class, WitnessRpc.class, PoolRpc.class);
   }
 
   @Override
   void startRole(Node node) throws IOException, InterruptedException {
-    RpcLoop controlLoop = node.shareServerLoop();
+    // The server's loops run the tasks of the pool, which must not delay the polls.
+    RpcLoop controlLoop = node.startLoop("control");
     NodeRef self = node.drawIdentity();
     CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, self);
     CompletableFuture<Gateway> createdGateway = new CompletableFuture<>();
@@ -127,11 +150,16 @@ public final class GatewayNode extends NodeCommand {
             () -> createdGateway.thenCompose(Gateway::closeAllConnections));
     directory.setFreezeListener(coordinator::expireKeyLease);
     AdaptiveBatchPolicy policy = new AdaptiveBatchPolicy();
-    policy.start(controlLoop.scheduler(), directory::countPeers, node.getMeters());
+    PoolMembership pool = new PoolMembership(coordinator::getMap, self.address(), poolSize);
+    Gauge.builder("tessera.pool.members", pool::countMembers).register(node.getMeters());
+    policy.start(
+        controlLoop.scheduler(), () -> pool.countPeers(directory.countPeers()), node.getMeters());
     EventLoopGroup s3Loops =
         EventLoops.createPollingGroup("s3", capacity.threadCount, policy::getPollPeriodNanos);
     GatewayBackends backends =
-        new GatewayBackends(node, coordinator, directory, policy, s3Loops, capacity.cacheBytes);
+        new GatewayBackends(
+            node, coordinator, directory, pool, policy, s3Loops, capacity.cacheBytes);
+    backends.startPoolServers();
     Gateway gateway =
         new Gateway(
             createSettings(),

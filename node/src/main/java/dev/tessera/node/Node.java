@@ -126,6 +126,11 @@ final class Node {
     return server;
   }
 
+  /** Returns the loops on which the handlers of the server run. */
+  EventLoopGroup getServerLoops() {
+    return serverLoops;
+  }
+
   /** Returns one of the loops that serve incoming connections. */
   RpcLoop shareServerLoop() {
     return wrapLoop(new NettyScheduler(serverLoops.next()));

@@ -34,6 +34,7 @@ final class Cluster {
   private final List<SimulatedGroup> groups = new ArrayList<>();
   private final List<GroupPlacement> placements = new ArrayList<>();
   private double proposalFailureProbability;
+  private int poolSize;
   private int lastNodeId;
   private long mapVersion;
 
@@ -52,20 +53,40 @@ final class Cluster {
     return readLimits;
   }
 
+  /** Makes the gateways that start afterwards form cache pools. A random cluster then has one. */
+  void setPoolSize(int poolSize) {
+    this.poolSize = poolSize;
+  }
+
+  /** Returns 0 without pools. */
+  int getPoolSize() {
+    return poolSize;
+  }
+
   void start() {
     for (int index = simulator.drawInt(4, 5); index > 0; index--) {
       storageNodes.add(new StorageNode(this, "storage" + index));
     }
     for (int index = 1; index <= 2; index++) {
       witnesses.add(new WitnessNode(this, "witness" + index));
-      gateways.add(
-          new GatewayNode(this, "gateway" + index, simulator.drawElement(GatewayNode.POLICIES)));
+      gateways.add(new GatewayNode(this, "gateway" + index, drawPolicy()));
+    }
+    while (gateways.size() < poolSize) {
+      gateways.add(new GatewayNode(this, "gateway" + (gateways.size() + 1), drawPolicy()));
     }
     Stream.of(storageNodes, witnesses, gateways).forEach(nodes::addAll);
     nodes.forEach(Node::start);
     createGroups();
     ClusterMap map = createMap();
     nodes.forEach(node -> node.receiveMap(map));
+  }
+
+  /** Only a gateway with a delay forwards tasks, so most members of a pool have one. */
+  BatchPolicy drawPolicy() {
+    return simulator.drawElement(
+        poolSize > 0 && simulator.drawBoolean(0.7)
+            ? GatewayNode.DELAYING_POLICIES
+            : GatewayNode.POLICIES);
   }
 
   /**
@@ -156,6 +177,9 @@ final class Cluster {
     List<NodeInfo> infos = new ArrayList<>();
     storageNodes.forEach(node -> infos.add(describeNode(node, NodeInfo.Role.STORAGE)));
     witnesses.forEach(node -> infos.add(describeNode(node, NodeInfo.Role.WITNESS)));
+    if (poolSize > 0) {
+      gateways.forEach(gateway -> infos.add(gateway.describeSelf()));
+    }
     Volume volume = new Volume(VOLUME_ID, 1, placements.getFirst().initialVoters(), true);
     return new ClusterMap(
         ++mapVersion, infos, List.copyOf(placements), List.of(volume), WireVersions.VERSION_4);

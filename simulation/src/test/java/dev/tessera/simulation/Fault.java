@@ -39,6 +39,10 @@ enum Fault {
   HIDE_WITNESS_CHANGE,
   /** The witness is replaced while a gateway's confirmations of its epoch are on their way. */
   DELAY_CONFIRMATIONS,
+  PAUSE_GATEWAY,
+  CRASH_GATEWAY,
+  /** Like {@link #ISOLATE_GATEWAY_WITH_LEADER}, but the other gateways still reach that one. */
+  ISOLATE_OWNER_WITH_LEADER,
   FAIL_REPLICA,
   CHANGE_REPLICAS,
   MOVE_RANGE,

@@ -110,7 +110,11 @@ final class FaultInjector {
         workload.raiseRate(2_500);
         nodes.scheduleEnd(simulator.drawInt(500, 1_200), () -> leader.stallApplication(1_000));
       }
-      case ISOLATE_GATEWAY_WITH_LEADER -> isolateWithLeader(group, gateway, witness);
+      case ISOLATE_GATEWAY_WITH_LEADER -> isolateWithLeader(group, gateway, witness, List.of());
+      case ISOLATE_OWNER_WITH_LEADER ->
+          isolateWithLeader(group, gateway, witness, cluster.getGateways());
+      case PAUSE_GATEWAY -> nodes.pauseNode(gateway, drawPauseMillis());
+      case CRASH_GATEWAY -> nodes.crashNode(gateway);
       case HIDE_WITNESS_CHANGE -> hideWitnessChange(group, gateway, witness);
       case DELAY_CONFIRMATIONS -> delayConfirmations(group, gateway, witness);
       case ROTATE_CALLS -> {
@@ -139,13 +143,20 @@ final class FaultInjector {
         });
   }
 
-  private void isolateWithLeader(SimulatedGroup group, GatewayNode gateway, WitnessNode witness) {
+  private void isolateWithLeader(
+      SimulatedGroup group,
+      GatewayNode gateway,
+      WitnessNode witness,
+      List<GatewayNode> reachableGateways) {
     List<Node> isolated =
         List.<Node>of(gateway, group.getLeader().getNode(), witness)
             .subList(0, simulator.drawInt(2, 3));
     List<Node> others = new ArrayList<>(cluster.getNodes());
     others.removeAll(isolated);
-    isolated.forEach(node -> nodes.partitionNode(node, others, 1_000));
+    List<Node> peers = new ArrayList<>(others);
+    peers.removeAll(reachableGateways);
+    isolated.forEach(
+        node -> nodes.partitionNode(node, node.equals(gateway) ? peers : others, 1_000));
     readAroundWrite(group, gateway, 300);
     if (simulator.drawBoolean(0.5)) {
       nodes.scheduleEnd(330, gateway::evictObjects);

@@ -17,13 +17,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Counts the packets that 48 gateways exchange with 24 metadata nodes and 6 witnesses. A tenth of
- * the requests are writes. Blobs and Raft's own messages are not simulated.
+ * Counts the packets that gateways exchange with each other and with 24 metadata nodes and 6
+ * witnesses. A tenth of the requests are writes. Blobs and Raft's own messages are not simulated.
  */
 class FleetPacketTest {
-  private static final int GATEWAY_COUNT = 48;
   private static final int GROUP_COUNT = 24;
   private static final int WITNESS_COUNT = 6;
   private static final int DELAY_MILLIS = 4;
@@ -42,32 +43,73 @@ class FleetPacketTest {
   private final Cluster cluster = new Cluster(simulator, network);
   private final PacketCounter packets = new PacketCounter(simulator);
 
+  /**
+   * The packets per request that the gateways and the storage nodes send and receive.
+   *
+   * @param maxFanIn the most gateways that call one storage node in most of their flushes
+   */
+  private record Counts(double gatewayPackets, double storagePackets, long maxFanIn) {}
+
   @Test
   void needsFewPacketsPerRequest() {
+    Counts counts = countPackets(48, /* poolSize= */ 0, REQUESTS_PER_MILLISECOND);
+
+    assertThat(counts.gatewayPackets()).isBetween(0.4, 0.55);
+  }
+
+  /** Each gateway serves 15,000 requests/s. */
+  @ParameterizedTest
+  @CsvSource({
+    "32, 0, 1.00, 0.86, 32",
+    "32, 8, 0.70, 0.14, 4",
+    "100, 0, 1.00, 0.86, 100",
+    "100, 8, 0.72, 0.17, 17",
+  })
+  void poolsReduceThePacketsOfStorageNodes(
+      int gatewayCount,
+      int poolSize,
+      double maxGatewayPackets,
+      double maxStoragePackets,
+      int maxFanIn) {
+    Counts counts = countPackets(gatewayCount, poolSize, /* requestsPerMillisecond= */ 15);
+
+    assertThat(counts.gatewayPackets()).isBetween(0.8 * maxGatewayPackets, maxGatewayPackets);
+    assertThat(counts.storagePackets()).isBetween(0.8 * maxStoragePackets, maxStoragePackets);
+    assertThat(counts.maxFanIn()).isEqualTo(maxFanIn);
+  }
+
+  private Counts countPackets(int gatewayCount, int poolSize, int requestsPerMillisecond) {
     simulator.disableLateTasks();
     network.setPacketCounter(packets);
+    cluster.setPoolSize(poolSize);
     cluster.startFleet(
-        GATEWAY_COUNT,
+        gatewayCount,
         WITNESS_COUNT,
         IntStream.range(1, GROUP_COUNT).mapToObj(group -> createKey(group, "")).toList(),
         new FixedBatchPolicy(DELAY_MILLIS * 1_000_000L, /* areCallsCheap= */ false));
     simulator.runFor(8_000);
     List<CompletableFuture<?>> results = new ArrayList<>();
-    sendRequests(20, results);
+    sendRequests(50, requestsPerMillisecond, results);
     int warmUpCount = results.size();
     witnessCallCount = 0;
-    long startCount = countGatewayPackets();
-
-    sendRequests(MEASURED_MILLIS, results);
-
-    double packetsPerRequest =
-        (double) (countGatewayPackets() - startCount) / (results.size() - warmUpCount);
-    assertThat(witnessCallCount)
-        .isBetween(1, GATEWAY_COUNT * WITNESS_COUNT * MEASURED_MILLIS / DELAY_MILLIS);
+    packets.resetCounts();
+    sendRequests(MEASURED_MILLIS, requestsPerMillisecond, results);
+    int requestCount = results.size() - warmUpCount;
+    int flushCount = MEASURED_MILLIS / DELAY_MILLIS;
+    Counts counts =
+        new Counts(
+            sumPackets(cluster.getGateways()) / requestCount,
+            sumPackets(cluster.getStorageNodes()) / requestCount,
+            cluster.getStorageNodes().stream()
+                .mapToLong(node -> packets.countBusyGateways(node, flushCount / 2))
+                .max()
+                .orElseThrow());
+    assertThat(witnessCallCount).isBetween(1, gatewayCount * WITNESS_COUNT * flushCount);
     simulator.runFor(500);
-    System.out.println("packetsPerRequest=" + packetsPerRequest);
+
+    System.out.println("gatewayCount=" + gatewayCount + " poolSize=" + poolSize + " " + counts);
     assertThat(results).allMatch(result -> result.isDone() && !result.isCompletedExceptionally());
-    assertThat(packetsPerRequest).isBetween(0.4, 0.55);
+    return counts;
   }
 
   private Consumer<Object> observeRequest(Node server, RpcMethod<?, ?> method, Object request) {
@@ -78,14 +120,15 @@ class FleetPacketTest {
     return _ -> {};
   }
 
-  private long countGatewayPackets() {
-    return cluster.getGateways().stream().mapToLong(packets::getPacketCount).sum();
+  private double sumPackets(List<? extends Node> nodes) {
+    return (double) nodes.stream().mapToLong(packets::getPacketCount).sum();
   }
 
-  private void sendRequests(int durationMillis, List<CompletableFuture<?>> results) {
+  private void sendRequests(
+      int durationMillis, int requestsPerMillisecond, List<CompletableFuture<?>> results) {
     for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis++) {
       for (GatewayNode gateway : cluster.getGateways()) {
-        for (int count = 0; count < REQUESTS_PER_MILLISECOND; count++) {
+        for (int count = 0; count < requestsPerMillisecond; count++) {
           results.add(gateway.sendRequest(this::startOperation));
         }
       }

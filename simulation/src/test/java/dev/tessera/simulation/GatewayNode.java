@@ -1,15 +1,26 @@
 package dev.tessera.simulation;
 
+import dev.tessera.cache.BlobCache;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.client.MetadataQueues;
 import dev.tessera.gateway.metadata.client.ValidatingMetadataClient;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
 import dev.tessera.gateway.metadata.read.CacheEntry;
 import dev.tessera.gateway.metadata.read.MetadataCache;
+import dev.tessera.gateway.pool.OwnerTasks;
+import dev.tessera.gateway.pool.PoolMembership;
+import dev.tessera.gateway.pool.PoolQueues;
+import dev.tessera.gateway.pool.PoolServer;
+import dev.tessera.gateway.pool.ReceivedBlobs;
+import dev.tessera.gateway.pool.WriteRelayClient;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.pool.PoolRpc;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
 import dev.tessera.rpc.batch.BatchLoop;
@@ -43,9 +54,13 @@ final class GatewayNode extends Node {
           new FixedBatchPolicy(1_000_000, false),
           new FixedBatchPolicy(3_000_000, false));
 
+  static final List<BatchPolicy> DELAYING_POLICIES =
+      POLICIES.stream().filter(policy -> policy.getDelayNanos() > 0).toList();
+
   private static final int FILLER_BYTES = 512;
 
   private BatchPolicy policy;
+  private int nodeId;
   private MetadataCache cache;
   private Scheduler sharedScheduler;
 
@@ -80,24 +95,73 @@ final class GatewayNode extends Node {
           }
         };
     sharedScheduler = getProcess().createThread();
+    BatchLoop sharedLoop =
+        BatchLoop.createShared(sharedScheduler, currentPolicy, cluster.getMetrics());
+    PoolQueues pool = cluster.getPoolSize() == 0 ? null : createPoolQueues(sharedLoop);
     MetadataQueues shared =
-        createQueues(BatchLoop.createShared(sharedScheduler, currentPolicy, cluster.getMetrics()));
+        createQueues(
+            sharedLoop, pool == null ? createClient(sharedScheduler) : new WriteRelayClient(pool));
     loops.clear();
     for (int index = 0; index < LOOP_COUNT; index++) {
       Scheduler loop = getProcess().createThread();
-      MetadataQueues local =
-          createQueues(BatchLoop.createLocal(loop, currentPolicy, cluster.getMetrics()));
-      loops.add(
-          new EventLoop(
-              loop,
-              new ValidatingMetadataClient(
-                  local, shared, simulator.splitRandom(), cluster.getMetrics())));
+      ValidatingMetadataClient client = createMetadataClient(loop, currentPolicy, shared);
+      if (pool != null) {
+        client.joinPool(
+            pool, new ReceivedBlobs(new BlobCache(CACHE_BYTES, Arena.ofAuto()), CACHE_BYTES));
+      }
+      loops.add(new EventLoop(loop, client));
+    }
+    if (pool != null) {
+      startPoolServer(
+          pool, createMetadataClient(getProcess().getServerThread(), currentPolicy, shared));
     }
   }
 
-  private MetadataQueues createQueues(BatchLoop loop) {
-    return new MetadataQueues(
-        loop, createClient(loop.getScheduler()), directory, cache, simulator.splitRandom());
+  private PoolQueues createPoolQueues(BatchLoop sharedLoop) {
+    nodeId = cluster.allocateNodeId();
+    return new PoolQueues(
+        sharedLoop,
+        createClient(sharedScheduler),
+        new PoolMembership(this::getMap, getAddress(), cluster.getPoolSize()),
+        simulator.splitRandom(),
+        cluster.getMetrics());
+  }
+
+  /** No simulated client reads or writes a blob, so the owner needs no blob client. */
+  private void startPoolServer(PoolQueues pool, ValidatingMetadataClient client) {
+    Scheduler scheduler = getProcess().getServerThread();
+    PoolServer server =
+        new PoolServer(
+            scheduler, new OwnerTasks(scheduler, pool, directory, client, /* blobs= */ null));
+    getProcess()
+        .register(
+            PoolRpc.EXCHANGE,
+            batch -> CompletableFuture.completedFuture(server.exchangeTasks(batch)));
+  }
+
+  private ValidatingMetadataClient createMetadataClient(
+      Scheduler loop, BatchPolicy currentPolicy, MetadataQueues shared) {
+    MetadataQueues local =
+        createQueues(
+            BatchLoop.createLocal(loop, currentPolicy, cluster.getMetrics()), createClient(loop));
+    return new ValidatingMetadataClient(
+        local, shared, simulator.splitRandom(), cluster.getMetrics());
+  }
+
+  private MetadataQueues createQueues(BatchLoop loop, RpcClient rpc) {
+    return new MetadataQueues(loop, rpc, directory, cache, simulator.splitRandom());
+  }
+
+  /** Only a member of a pool is in the cluster map. */
+  NodeInfo describeSelf() {
+    return new NodeInfo(
+        new NodeRef(nodeId, getAddress()),
+        getAddress(),
+        NodeInfo.Role.GATEWAY,
+        getAddress(),
+        "",
+        getProcess().isAlive(),
+        false);
   }
 
   /** Returns the delay with which {@code scheduler} of this process flushes its calls. */

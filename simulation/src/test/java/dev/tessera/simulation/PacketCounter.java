@@ -33,6 +33,27 @@ final class PacketCounter {
     return packetCounts.getOrDefault(node, 0L);
   }
 
+  /** Returns the gateways that have sent {@code server} at least {@code minPacketCount} packets. */
+  long countBusyGateways(Node server, long minPacketCount) {
+    return connections.values().stream()
+        .map(byServer -> byServer.get(server))
+        .filter(
+            connection -> connection != null && connection.requests.packetCount >= minPacketCount)
+        .map(connection -> connection.requests.sender)
+        .filter(client -> client instanceof GatewayNode)
+        .distinct()
+        .count();
+  }
+
+  /** Sets all counts to 0. */
+  void resetCounts() {
+    packetCounts.clear();
+    connections
+        .values()
+        .forEach(byServer ->
+            byServer.values().forEach(connection -> connection.requests.packetCount = 0));
+  }
+
   /** Its server coalesces the responses with the production class. */
   final class Connection {
     private final Stream requests;
@@ -78,6 +99,7 @@ final class PacketCounter {
   private final class Stream {
     private final Node sender;
     private final Node receiver;
+    private long packetCount;
     private long lastSendMicros = Long.MIN_VALUE;
     private List<Runnable> lastPacket = List.of();
 
@@ -90,6 +112,7 @@ final class PacketCounter {
       if (lastSendMicros != simulator.getMicros()) {
         List<Runnable> packet = new ArrayList<>();
         lastPacket = packet;
+        packetCount++;
         lastSendMicros = simulator.getMicros();
         packetCounts.merge(sender, 1L, Long::sum);
         packetCounts.merge(receiver, 1L, Long::sum);

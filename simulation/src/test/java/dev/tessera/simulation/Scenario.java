@@ -4,6 +4,7 @@ import static dev.tessera.simulation.Fault.BUFFER_WRITE_IN_PAUSED_GATEWAY;
 import static dev.tessera.simulation.Fault.CHANGE_PREFERRED_WITNESS;
 import static dev.tessera.simulation.Fault.CHANGE_REPLICAS;
 import static dev.tessera.simulation.Fault.CRASH_ALL_WITNESSES;
+import static dev.tessera.simulation.Fault.CRASH_GATEWAY;
 import static dev.tessera.simulation.Fault.CRASH_LEADER;
 import static dev.tessera.simulation.Fault.CRASH_NODE;
 import static dev.tessera.simulation.Fault.CRASH_WITNESS;
@@ -15,12 +16,14 @@ import static dev.tessera.simulation.Fault.DEPOSE_LEADER;
 import static dev.tessera.simulation.Fault.FAIL_REPLICA;
 import static dev.tessera.simulation.Fault.HIDE_WITNESS_CHANGE;
 import static dev.tessera.simulation.Fault.ISOLATE_GATEWAY_WITH_LEADER;
+import static dev.tessera.simulation.Fault.ISOLATE_OWNER_WITH_LEADER;
 import static dev.tessera.simulation.Fault.JUMP_CLOCK;
 import static dev.tessera.simulation.Fault.MOVE_RANGE;
 import static dev.tessera.simulation.Fault.MOVE_RANGE_AND_BACK;
 import static dev.tessera.simulation.Fault.PARTITION_NODES;
 import static dev.tessera.simulation.Fault.PARTITION_WITNESS;
 import static dev.tessera.simulation.Fault.PARTITION_WITNESS_FROM_LEADER;
+import static dev.tessera.simulation.Fault.PAUSE_GATEWAY;
 import static dev.tessera.simulation.Fault.PAUSE_NODE;
 import static dev.tessera.simulation.Fault.PAUSE_WITNESS;
 import static dev.tessera.simulation.Fault.PAUSE_WITNESS_AND_GATEWAY;
@@ -103,7 +106,28 @@ public enum Scenario {
   /** Calls are retried across new periods of their rows, moves and restarts. */
   CALL_PERIODS(ROTATE_CALLS, ROTATE_CALLS, CRASH_LEADER),
   /** Writes wait in gateways whose clocks keep running, while leaders and owners change. */
-  DELAYED_WRITES(DELAY_WRITES, DELAY_WRITES, MOVE_RANGE, TRANSFER_LEADERSHIP);
+  DELAYED_WRITES(DELAY_WRITES, DELAY_WRITES, MOVE_RANGE, TRANSFER_LEADERSHIP),
+  /** The gateways form a cache pool, whose owners are paused, dead or in an old epoch. */
+  POOLED_READS(
+      PAUSE_GATEWAY,
+      CRASH_GATEWAY,
+      ISOLATE_OWNER_WITH_LEADER,
+      HIDE_WITNESS_CHANGE,
+      DELAY_CONFIRMATIONS,
+      PARTITION_NODES,
+      REDELIVER_REQUESTS,
+      MOVE_RANGE),
+  /** The same pool, with the faults that delay and repeat writes. */
+  POOLED_WRITES(
+      PAUSE_GATEWAY,
+      CRASH_GATEWAY,
+      DELAY_WRITES,
+      BUFFER_WRITE_IN_PAUSED_GATEWAY,
+      DELAY_UPLOAD_END,
+      REDELIVER_REQUESTS,
+      CRASH_LEADER,
+      MOVE_RANGE,
+      DELETE_BUCKET);
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<Fault> faults;
@@ -123,6 +147,12 @@ public enum Scenario {
     if (scenario == LAGGING_REPLICAS) {
       return List.of(scenario, CALL_PERIODS);
     }
+    if (scenario == EPOCH_CHANGES) {
+      return List.of(scenario, POOLED_READS);
+    }
+    if (scenario == BUCKET_DELETION) {
+      return List.of(scenario, POOLED_WRITES);
+    }
     if (scenario == PAUSES) {
       return List.of(scenario, LEADER_FAILOVER, DELAYED_WRITES);
     }
@@ -132,6 +162,10 @@ public enum Scenario {
     return scenario.corruptsTable()
         ? Stream.of(values()).filter(Scenario::corruptsTable).toList()
         : List.of(scenario);
+  }
+
+  boolean usesPool() {
+    return this == POOLED_READS || this == POOLED_WRITES;
   }
 
   boolean corruptsTable() {

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /** Carries encoded messages between nodes, and loses, duplicates, delays and reorders them. */
 final class SimulatedNetwork {
-  private static final int MAX_NODE_COUNT = 80;
+  private static final int MAX_NODE_COUNT = 140;
   private static final int RETAINED_REQUESTS_PER_METHOD = 4;
 
   /** Sees each request as its handler starts. */

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 public final class Simulation {
   private static final int FAULT_PHASE_MILLIS = 4_000;
   private static final int RECOVERY_TIMEOUT_MILLIS = 30_000;
+  private static final int POOL_SIZE = 3;
   private static final List<RpcMethod<?, ?>> DELAYABLE_METHODS =
       List.of(
           WitnessRpc.GRANT,
@@ -129,6 +130,9 @@ public final class Simulation {
   }
 
   private void run(long seed) {
+    if (scenario.usesPool()) {
+      cluster.setPoolSize(POOL_SIZE);
+    }
     cluster.start();
     for (SimulatedGroup group : cluster.getGroups()) {
       List.of(groups, versioning, writes, messages, commitFaults).forEach(group::addObserver);
@@ -221,9 +225,7 @@ public final class Simulation {
         simulator.getMillis() < endMillis; ) {
       workload.raiseRate(300);
       if (simulator.drawBoolean(0.2)) {
-        simulator
-            .drawElement(cluster.getGateways())
-            .setPolicy(simulator.drawElement(GatewayNode.POLICIES));
+        simulator.drawElement(cluster.getGateways()).setPolicy(cluster.drawPolicy());
       }
       injector.injectFault(simulator.drawElement(enabled));
       simulator.runFor(simulator.drawInt(1, maxGapMillis));
@@ -342,10 +344,23 @@ public final class Simulation {
     }
     cluster.getGroups().forEach(SimulatedGroup::checkIdenticalRows);
     simulator.countPath(RarePath.CACHE_HIT, readCounter("tessera.cache.hits"));
+    if (scenario.usesPool()) {
+      countPoolPaths();
+    }
     simulator.runFor(0);
   }
 
-  private long readCounter(String name) {
-    return (long) cluster.getMetrics().get(name).counter().count();
+  private void countPoolPaths() {
+    String forwarded = "tessera.pool.forwarded.tasks";
+    String bypassed = "tessera.pool.bypassed.tasks";
+    simulator.countPath(RarePath.READ_FORWARDED, readCounter(forwarded, "kind", "read"));
+    simulator.countPath(RarePath.WRITE_FORWARDED, readCounter(forwarded, "kind", "write"));
+    simulator.countPath(RarePath.OWNER_OVERDUE, readCounter(bypassed, "reason", "overdue"));
+    simulator.countPath(RarePath.OWNER_DECLINED, readCounter(bypassed, "reason", "declined"));
+    simulator.countPath(RarePath.TASK_TIMED_OUT, readCounter(bypassed, "reason", "timeout"));
+  }
+
+  private long readCounter(String name, String... tags) {
+    return (long) cluster.getMetrics().get(name).tags(tags).counter().count();
   }
 }

@@ -98,6 +98,10 @@ final class ResourceTables {
       tables.addLabelValues(
           role, "calls of ", Kind.METRICS, 1, "tessera_rpc_calls_total", "method");
       tables.addCounters(role, "RPC flushes", Kind.METRICS, 1, "tessera_rpc_flushes_total");
+      tables.addLabelValues(
+          role, "forwarded: ", Kind.METRICS, 1, "tessera_pool_forwarded_tasks_total", "kind");
+      tables.addLabelValues(
+          role, "owner bypassed: ", Kind.METRICS, 1, "tessera_pool_bypassed_tasks_total", "reason");
       tables.addCounters(role, "batches", Kind.METRICS, 1, "tessera_batch_batches_total");
       tables.addCounters(role, "items in batches", Kind.METRICS, 1, "tessera_batch_items_total");
       tables.addCounters(

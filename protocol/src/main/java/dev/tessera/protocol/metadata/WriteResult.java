@@ -17,6 +17,13 @@ public sealed interface WriteResult {
     public List<MutationStatus> getStatuses() {
       return results.stream().map(MutationResult::status).toList();
     }
+
+    /** Returns whether mutation {@code index} is in effect, unchanged, at {@code version}. */
+    public boolean isStoredAsSent(int index) {
+      return version != 0
+          && results.get(index).status() == MutationStatus.OK
+          && !supersededIndexes.contains(index);
+    }
   }
 
   /** The deadline has passed. An earlier copy of the request may have been applied. */

@@ -40,6 +40,7 @@ class MutantTest {
           EpochRule.AREA,
           WitnessRule.AREA,
           ReadRule.AREA,
+          PoolRule.AREA,
           LateWriteRule.AREA,
           RetryRule.AREA,
           MoveRule.AREA,

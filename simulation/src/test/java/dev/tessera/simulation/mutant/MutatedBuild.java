@@ -33,10 +33,11 @@ final class MutatedBuild extends ClassLoader {
           Path.of("../raft/src/main/java"),
           Path.of("../blob/src/main/java"),
           Path.of("../witness/src/main/java"),
-          Path.of("../gateway/src/main/java/dev/tessera/gateway/metadata"));
+          Path.of("../gateway/src/main/java/dev/tessera/gateway/metadata"),
+          Path.of("../gateway/src/main/java/dev/tessera/gateway/pool"));
   private static final Pattern COPIED_CLASS_NAMES =
       Pattern.compile(
-          "dev\\.tessera\\.(raft|blob|metadata|witness|gateway\\.metadata|simulation)\\.(?!mutant\\.).*");
+          "dev\\.tessera\\.(raft|blob|metadata|witness|gateway|simulation)\\.(?!mutant\\.).*");
 
   private record Edit(Rule rule, int start, int end, String replacement) {}
 

@@ -11,28 +11,38 @@ import dev.tessera.gateway.metadata.read.CacheEntry;
 import dev.tessera.gateway.metadata.read.MetadataCache;
 import dev.tessera.gateway.metadata.read.ValidatedReads;
 import dev.tessera.gateway.metadata.write.RoutedWrites;
+import dev.tessera.gateway.pool.OwnerTasks;
+import dev.tessera.gateway.pool.PoolQueues;
+import dev.tessera.gateway.pool.PooledReads;
+import dev.tessera.gateway.pool.ReceivedBlobs;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.rpc.batch.BatchLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link MetadataClient} of one event loop. */
-public final class ValidatingMetadataClient implements MetadataClient {
+public final class ValidatingMetadataClient implements MetadataClient, OwnerTasks.DirectMetadata {
 
   private final GroupDirectory directory;
   private final MetadataCache cache;
   private final ValidatedReads reads;
   private final RoutedWrites writes;
+  private final BatchLoop localLoop;
+  private @Nullable PooledReads pooledReads;
 
   /**
    * Creates a client that must be used on the scheduler of {@code local}.
@@ -44,8 +54,14 @@ public final class ValidatingMetadataClient implements MetadataClient {
       MetadataQueues local, MetadataQueues shared, RandomGenerator random, MeterRegistry metrics) {
     this.directory = local.calls.getDirectory();
     this.cache = local.cache;
+    this.localLoop = local.calls.getLoop();
     this.reads = new ValidatedReads(local.reads, shared.reads, random, metrics);
     this.writes = new RoutedWrites(local.writes, shared.writes, this::cacheWrite, metrics);
+  }
+
+  /** Sends the reads that start from now on to their owners, while {@code pool} has any. */
+  public void joinPool(PoolQueues pool, ReceivedBlobs blobs) {
+    pooledReads = new PooledReads(localLoop, pool, directory, blobs, reads::startRead);
   }
 
   @Override
@@ -91,7 +107,29 @@ public final class ValidatingMetadataClient implements MetadataClient {
 
   @Override
   public void startRead(Query query, ReadListener listener) {
+    if (pooledReads == null) {
+      startDirectRead(query, listener);
+    } else {
+      pooledReads.startRead(query, listener);
+    }
+  }
+
+  @Override
+  public void startDirectRead(Query query, ReadListener listener) {
     reads.startRead(query, listener);
+  }
+
+  @Override
+  public void cacheWrites(WriteRequest request, WriteResult.Applied result) {
+    for (int index = 0; index < request.mutations().size(); index++) {
+      if (result.isStoredAsSent(index)) {
+        cacheWrite(
+            request.groupId(),
+            result.version(),
+            request.mutations().get(index),
+            result.results().get(index));
+      }
+    }
   }
 
   /** Saves the refill when a client reads back what it wrote. */
