@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.AccessKey.Grant;
+import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.Command;
 import dev.tessera.protocol.cluster.DeletedKey;
@@ -111,6 +112,11 @@ final class AccessKeyCommands {
       checkArgument(
           grant.prefix().getBytes(UTF_8).length <= MAX_PREFIX_BYTES,
           "A prefix has at most " + MAX_PREFIX_BYTES + " bytes");
+      for (Action action : grant.actions()) {
+        checkArgument(
+            state.map().allowsWireVersion(action.getWireVersion()),
+            "action=" + action.getPolicyName() + " needs 'tessera upgrade finalize'");
+      }
     }
     long otherChars =
         state.accessKeys().values().stream()

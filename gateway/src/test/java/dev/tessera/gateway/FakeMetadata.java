@@ -9,6 +9,7 @@ import dev.tessera.gateway.admission.Permit;
 import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.metadata.PrefixWatcher;
 import dev.tessera.gateway.metadata.ReadListener;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteListener;
@@ -55,6 +56,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -191,6 +194,23 @@ final class FakeMetadata {
               }
               return result;
             });
+      }
+
+      @Override
+      public PrefixWatcher getPrefixWatcher() {
+        return new PrefixWatcher() {
+          @Override
+          public Baseline getBaseline(ObjectKey prefix) {
+            return new Baseline(1, 0);
+          }
+
+          // Ends every watch soon, as a collision of markers would.
+          @Override
+          public Runnable startWatch(ObjectKey prefix, Baseline baseline, Listener listener) {
+            Future<?> timer = loop.schedule(listener::onWatchEnded, 20, TimeUnit.MILLISECONDS);
+            return () -> timer.cancel(false);
+          }
+        };
       }
 
       @Override

@@ -37,6 +37,14 @@ public enum Operation {
       Target.BUCKET,
       "uploads",
       "prefix delimiter encoding-type key-marker upload-id-marker max-uploads"),
+  GET_BUCKET_TENANTS("GET", Target.BUCKET, "tenants", ""),
+  PUT_BUCKET_TENANTS("PUT", Target.BUCKET, "tenants", ""),
+  PUT_TENANT_QUOTA("PUT", Target.BUCKET, "quota", "prefix"),
+  DELETE_TENANT_QUOTA("DELETE", Target.BUCKET, "quota", "prefix"),
+  GET_TENANT_USAGE(
+      "GET", Target.BUCKET, "usage", "prefix encoding-type continuation-token max-keys"),
+  LIST_CHANGES(
+      "GET", Target.BUCKET, "changes", "prefix encoding-type continuation-token max-keys wait"),
   DELETE_OBJECTS("POST", Target.BUCKET, "delete", ""),
   POST_OBJECT("POST", Target.BUCKET, "", ""),
   GET_OBJECT("GET", Target.OBJECT, "", "partNumber versionId"),

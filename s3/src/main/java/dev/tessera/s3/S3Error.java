@@ -12,6 +12,7 @@ public enum S3Error {
   BUCKET_ALREADY_OWNED_BY_YOU("BucketAlreadyOwnedByYou", 409),
   BUCKET_NOT_EMPTY("BucketNotEmpty", 409),
   CONTENT_SHA256_MISMATCH("XAmzContentSHA256Mismatch", 400),
+  CONTINUATION_TOKEN_EXPIRED("ContinuationTokenExpired", 410),
   ENCRYPTION_CONFIGURATION_NOT_FOUND("ServerSideEncryptionConfigurationNotFoundError", 404),
   ENTITY_TOO_LARGE("EntityTooLarge", 400),
   ENTITY_TOO_SMALL("EntityTooSmall", 400),
@@ -54,6 +55,7 @@ public enum S3Error {
   NO_SUCH_LIFECYCLE_CONFIGURATION("NoSuchLifecycleConfiguration", 404),
   NO_SUCH_OBJECT_LOCK_CONFIGURATION("NoSuchObjectLockConfiguration", 404),
   NO_SUCH_TAG_SET("NoSuchTagSet", 404),
+  NO_SUCH_TENANT_CONFIGURATION("NoSuchTenantConfiguration", 404),
   NO_SUCH_UPLOAD("NoSuchUpload", 404),
   NO_SUCH_VERSION("NoSuchVersion", 404),
   NO_SUCH_WEBSITE_CONFIGURATION("NoSuchWebsiteConfiguration", 404),
@@ -61,6 +63,7 @@ public enum S3Error {
   OBJECT_LOCK_CONFIGURATION_NOT_FOUND("ObjectLockConfigurationNotFoundError", 404),
   PACKED_POLICY_TOO_LARGE("PackedPolicyTooLarge", 400),
   PRECONDITION_FAILED("PreconditionFailed", 412),
+  QUOTA_EXCEEDED("QuotaExceeded", 403),
   REPLICATION_CONFIGURATION_NOT_FOUND("ReplicationConfigurationNotFoundError", 404),
   REQUEST_HEADER_SECTION_TOO_LARGE("RequestHeaderSectionTooLarge", 400),
   /** The SDKs back off as for {@link #SLOW_DOWN}, but another attempt may have applied. */

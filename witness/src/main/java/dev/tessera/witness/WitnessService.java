@@ -137,6 +137,10 @@ public final class WitnessService {
     server.register(WitnessRpc.VALIDATE, scheduler, this::validateReads);
     server.register(WitnessRpc.READ_MARKERS, scheduler, this::readMarkers);
     server.register(
+        WitnessRpc.WATCH_MARKERS,
+        scheduler,
+        request -> getShard(request.groupId(), request.epoch()).watchMarkers(request.hashes()));
+    server.register(
         WitnessRpc.READ_GROUP_MARKERS,
         scheduler,
         request -> completedFuture(readGroupMarkers(request)));

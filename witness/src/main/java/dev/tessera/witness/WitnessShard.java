@@ -85,8 +85,14 @@ final class WitnessShard {
   }
 
   CompletableFuture<ValidateResponse> readMarkers(int[] hashes) {
+    validationCount += hashes.length / ValidateRequest.HASHES_PER_READ;
+    return watchMarkers(hashes);
+  }
+
+  /** Like {@link #readMarkers}, but the leader does not count these reads as load. */
+  CompletableFuture<ValidateResponse> watchMarkers(int[] hashes) {
     if (!warm.isDone()) {
-      return warm.thenCompose(_ -> readMarkers(hashes));
+      return warm.thenCompose(_ -> watchMarkers(hashes));
     }
     // While the request was held, the table may have passed to the next epoch and its writes.
     confirmation.checkNotEnded();
@@ -99,7 +105,7 @@ final class WitnessShard {
               ? table.getSlotMarker(hashes[offset], hashes[offset + 1], hashes[offset + 2])
               : table.getMarker(hashes[offset], hashes[offset + 1], hashes[offset + 2]);
     }
-    validationCount += markers.length;
+
     ValidateResponse response =
         new ValidateResponse(
             getHighWatermark(), markers, table.getFloor(), appliedVersion.getVersion(0));

@@ -3,6 +3,7 @@ package dev.tessera.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.cli.admin.ClusterOptions.Connection;
+import dev.tessera.cli.tenant.TenantCommands;
 import dev.tessera.command.CommandException;
 import dev.tessera.command.Json;
 import dev.tessera.command.Sizes;
@@ -23,12 +24,17 @@ import picocli.CommandLine.Parameters;
 /** The commands that inspect and split buckets. S3 clients create and delete them. */
 @Command(
     name = "bucket",
-    description = "Show buckets, their sizes and their lost objects, or split one.",
+    description =
+        "Show buckets, their sizes and their lost objects; split one; manage its tenants.",
     subcommands = {
       BucketCommand.ListBuckets.class,
       BucketCommand.Info.class,
       BucketCommand.LostObjects.class,
-      BucketSplitCommand.class
+      BucketSplitCommand.class,
+      TenantCommands.Configure.class,
+      TenantCommands.SetQuota.class,
+      TenantCommands.ShowUsage.class,
+      TenantCommands.ListChanges.class
     })
 public final class BucketCommand {
   private static String formatCreationTime(Bucket bucket) {

@@ -75,9 +75,13 @@ final class BucketSplitCommand extends AdminCommand {
       throw new CommandException("No range moves before 'tessera upgrade finalize'");
     }
     List<GroupPlacement> groups = state.map().groups();
-    List<KeyRange> ranges =
-        SplitPlan.listRanges(bucket.id(), listBoundaries(groups.size()), groups.size());
+    List<String> names = listBoundaries(groups.size());
     RangeAssigner assigner = new RangeAssigner(connection, groups);
+    List<KeyRange> ranges =
+        SplitPlan.listRanges(
+            bucket.id(),
+            SplitPlan.alignBoundaries(names, assigner.readSettings(bucket.id()).tenants()),
+            groups.size());
     List<Integer> groupIds =
         SplitPlan.orderGroups(groups, assigner.findOwnerId(ranges.getFirst().start()));
     for (int index = 0; index < ranges.size(); index++) {

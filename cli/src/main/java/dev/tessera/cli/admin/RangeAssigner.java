@@ -6,9 +6,13 @@ import dev.tessera.metadata.leader.move.MoveRpc;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.GroupSurvey;
+import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.OwnedRange;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.rpc.RpcException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -39,6 +43,40 @@ final class RangeAssigner {
 
   int findOwnerId(ObjectKey key) throws InterruptedException {
     return retryStep(leaders -> findOwner(leaders, key).groupId());
+  }
+
+  /** Reads the settings at the owner of the bucket's first position, which has the newest. */
+  BucketSettings readSettings(long bucketId) throws InterruptedException {
+    Query query = new Query.GetSettings(KeyRange.ofKey(ObjectKey.of(bucketId, "")));
+    return retryStep(leaders -> {
+      GroupStatus owner = findOwner(leaders, query.getStart());
+      MetadataRpc.ReadRequest request =
+          new MetadataRpc.ReadRequest(
+              owner.groupId(),
+              List.of(query),
+              COMMIT_TIMEOUT_MILLIS,
+              owner.record().epoch(),
+              List.of(),
+              0,
+              List.of());
+      QueryResult result =
+          connection
+              .loop()
+              .call(
+                  owner.record().leader().address(),
+                  MetadataRpc.READ_LINEARIZABLE,
+                  request,
+                  COMMIT_TIMEOUT_MILLIS)
+              .join()
+              .reads()
+              .results()
+              .getFirst();
+      if (result instanceof QueryResult.SettingsSegment segment) {
+        return segment.settings();
+      }
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE, "The read of the bucket's settings got result=" + result);
+    });
   }
 
   /** See {@link MoveRpc#KEEP_RANGES}. */

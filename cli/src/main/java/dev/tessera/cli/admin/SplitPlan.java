@@ -6,6 +6,7 @@ import dev.tessera.command.CommandException;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.tenant.TenantSettings;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the ranges of {@code tessera bucket split}, and their groups. */
 final class SplitPlan {
@@ -51,6 +53,15 @@ final class SplitPlan {
       boundaries.add(boundary.toString());
     }
     return boundaries;
+  }
+
+  /** Moves each boundary inside a tenant to the start of that tenant. */
+  static List<String> alignBoundaries(List<String> boundaries, @Nullable TenantSettings tenants) {
+    return tenants == null
+        ? boundaries
+        : boundaries.stream()
+            .map(name -> new String(tenants.alignBoundary(ObjectKey.of(0, name)).getName(), UTF_8))
+            .toList();
   }
 
   /** Returns the parts of a bucket between {@code boundaries}, which may be in any order. */

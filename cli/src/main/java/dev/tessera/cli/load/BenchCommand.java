@@ -2,6 +2,7 @@ package dev.tessera.cli.load;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.cli.endpoint.TargetEnvironment;
 import dev.tessera.command.Json;
 import dev.tessera.command.config.Units;
 import dev.tessera.loadtest.bench.BenchReport;
@@ -191,6 +192,7 @@ public final class BenchCommand implements Callable<Integer> {
               command.commandLine().getErr());
       session.setMinSessionCount(minSessionCount);
       session.setVersioned(workload.isVersioned);
+      session.setTenantDepth(workload.getTenantDepth());
       try (var _ = new ShutdownGuard(session::interrupt)) {
         BenchReport report = runSession(session, settings);
         printReport(report);

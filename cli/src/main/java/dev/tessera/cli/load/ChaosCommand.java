@@ -2,6 +2,7 @@ package dev.tessera.cli.load;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.cli.endpoint.TargetEnvironment;
 import dev.tessera.command.Json;
 import dev.tessera.command.config.Units;
 import dev.tessera.loadtest.bench.BenchSettings;
@@ -273,6 +274,7 @@ public final class ChaosCommand implements Callable<Integer> {
               history,
               getProgress());
       session.setVersioned(workload.isVersioned);
+      session.setTenantDepth(workload.getTenantDepth());
       interrupted.thenRun(session::interrupt);
       RangeShuffler shuffler =
           new RangeShuffler(

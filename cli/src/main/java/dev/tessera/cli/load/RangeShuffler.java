@@ -13,6 +13,7 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.OwnedRange;
+import dev.tessera.protocol.tenant.TenantSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -70,13 +71,20 @@ final class RangeShuffler {
     }
   }
 
+  /** No move may divide a tenant. */
+  private KeyRange widenKey(ObjectKey key) {
+    ObjectKey tenant = TenantSettings.findTenant(key, session.getTenantDepth());
+    return tenant == null ? KeyRange.ofKey(key) : KeyRange.ofPrefix(tenant);
+  }
+
   private CompletableFuture<?> moveRange(ClusterProbe probe, long bucketId) {
     List<ObjectKey> bounds =
         Stream.generate(() -> ObjectKey.of(bucketId, session.drawObjectName(random)))
             .limit(2)
             .sorted()
             .toList();
-    KeyRange drawn = new KeyRange(bounds.getFirst(), bounds.getLast().getSuccessor());
+    KeyRange drawn =
+        new KeyRange(widenKey(bounds.getFirst()).start(), widenKey(bounds.getLast()).end());
     Map<Integer, List<GroupStatus>> groups = probe.describeGroups().join();
     List<Integer> groupIds = new ArrayList<>(groups.keySet());
     Collections.shuffle(groupIds, random);

@@ -163,13 +163,20 @@ final class WorkloadOptions {
   @Option(
       names = "--bucket",
       paramLabel = "NAME",
-      description = "Bucket, created if missing. Default: bench, or bench-versioned.")
+      description =
+          "Bucket, created if missing. Default: bench, followed by -versioned and -tenants with those options.")
   private @Nullable String bucket;
 
   @Option(
       names = "--versioned",
       description = "Enable the bucket's versioning for good, and also request and check versions.")
   boolean isVersioned;
+
+  @Option(
+      names = "--tenants",
+      description =
+          "Enable the bucket's tenants for good, one for each user, with a quota that none reaches.")
+  private boolean hasTenants;
 
   @Option(
       names = "--prefix",
@@ -191,7 +198,15 @@ final class WorkloadOptions {
   }
 
   String getBucket() {
-    return requireNonNullElse(bucket, isVersioned ? "bench-versioned" : "bench");
+    return requireNonNullElse(
+        bucket, "bench" + (isVersioned ? "-versioned" : "") + (hasTenants ? "-tenants" : ""));
+  }
+
+  /** Returns the segments of a user's prefix, or 0 without {@code --tenants}. */
+  int getTenantDepth() {
+    return !hasTenants
+        ? 0
+        : prefix == null ? 2 : prefix.replaceFirst("/$", "").split("/", -1).length + 1;
   }
 
   /** Returns the event loops of a closed loop, such as the preload. */

@@ -101,6 +101,9 @@ public interface MetadataClient {
     return new Listings(this).listUploads(prefix, start, afterUploadId, maxEntries, requester);
   }
 
+  /** Returns this event loop's watcher. Its watches need wire version 4. */
+  PrefixWatcher getPrefixWatcher();
+
   /** Returns whether a mutation may use the additions of wire format {@code version}. */
   boolean allowsWireVersion(int version);
 

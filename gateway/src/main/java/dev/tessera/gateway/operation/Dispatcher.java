@@ -26,6 +26,10 @@ import dev.tessera.gateway.operation.request.Failures;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.RetryDeduplicator;
 import dev.tessera.gateway.operation.request.Store;
+import dev.tessera.gateway.operation.tenant.EarlyQuotaCheck;
+import dev.tessera.gateway.operation.tenant.ListChangesOperation;
+import dev.tessera.gateway.operation.tenant.TenantDepths;
+import dev.tessera.gateway.operation.tenant.TenantOperations;
 import dev.tessera.gateway.session.SessionTokens;
 import dev.tessera.gateway.trace.Stage;
 import dev.tessera.gateway.transfer.TransferResources;
@@ -68,6 +72,8 @@ public final class Dispatcher implements RequestHandler {
   private final Cors cors;
   private final FormUploads forms;
   private final TokenService tokenService;
+  private final TenantOperations tenants;
+  private final EarlyQuotaCheck quotaCheck;
 
   /**
    * What operations need to know of the gateway's settings.
@@ -112,6 +118,8 @@ public final class Dispatcher implements RequestHandler {
         new Authenticator(accessKeys, backends.findDeletedKey(), backends.refreshAccessKeys());
     bucketSettings = new BucketSettingsOperations(store);
     locks = new ObjectLocks(store, bucketSettings);
+    tenants = new TenantOperations(store, bucketSettings, new TenantDepths(store.metadata()));
+    quotaCheck = new EarlyQuotaCheck(store, tenants.depths());
     versionListing = new VersionListing(store);
     buckets = new BucketOperations(store, bucketSettings, backends.buckets(), settings.region);
     fixedSettings = new FixedSettings(store, buckets);
@@ -194,7 +202,25 @@ public final class Dispatcher implements RequestHandler {
         && store.admission().mustWait(request)) {
       deferOperation(request, operation);
     } else {
+      checkQuotaAndStart(request, operation);
+    }
+  }
+
+  private void checkQuotaAndStart(Request request, Operation operation) {
+    CompletableFuture<?> check =
+        operation == Operation.PUT_OBJECT || operation == Operation.UPLOAD_PART
+            ? quotaCheck.checkUpload(request)
+            : null;
+    if (check == null) {
       startOperation(request, operation);
+    } else {
+      check
+          .thenRun(() -> startOperation(request, operation))
+          .whenComplete((_, failure) -> {
+            if (failure != null) {
+              request.sendError(failure);
+            }
+          });
     }
   }
 
@@ -233,6 +259,7 @@ public final class Dispatcher implements RequestHandler {
       case GET_OBJECT, HEAD_OBJECT, GET_OBJECT_ATTRIBUTES ->
           new GetObjectOperation(store, request).execute();
       case LIST_OBJECTS, LIST_OBJECTS_V2 -> new ListObjectsOperation(store, request).execute();
+      case LIST_CHANGES -> new ListChangesOperation(store, tenants.depths(), request).execute();
       case PUT_OBJECT -> PutObjectOperation.create(store, request).execute();
       case DELETE_OBJECT -> new DeleteObjectOperation(store, request).execute();
       default -> sendOutcome(request, startRareOperation(request, operation));
@@ -272,6 +299,11 @@ public final class Dispatcher implements RequestHandler {
       case PUT_OBJECT_RETENTION -> locks.putRetention(request);
       case GET_OBJECT_LEGAL_HOLD -> locks.getLegalHold(request);
       case PUT_OBJECT_LEGAL_HOLD -> locks.putLegalHold(request);
+      case GET_BUCKET_TENANTS -> tenants.getConfiguration(request);
+      case PUT_BUCKET_TENANTS -> tenants.putConfiguration(request);
+      case PUT_TENANT_QUOTA -> tenants.putQuota(request);
+      case DELETE_TENANT_QUOTA -> tenants.deleteQuota(request);
+      case GET_TENANT_USAGE -> tenants.getUsage(request);
       case GET_BUCKET_CORS -> cors.getConfiguration(request);
       case PUT_BUCKET_CORS -> cors.putConfiguration(request);
       case DELETE_BUCKET_CORS -> cors.deleteConfiguration(request);
@@ -284,6 +316,7 @@ public final class Dispatcher implements RequestHandler {
           GET_OBJECT_ATTRIBUTES,
           LIST_OBJECTS,
           LIST_OBJECTS_V2,
+          LIST_CHANGES,
           PUT_OBJECT,
           DELETE_OBJECT ->
           throw new IllegalArgumentException("operation=" + operation + " has an operation object");

@@ -19,7 +19,7 @@ public final class RequestTrace {
 
   private final long[] stageNanos = new long[STAGE_COUNT];
   private final @Nullable NodeRef[] nodes = new NodeRef[MAX_NODE_COUNT];
-  private final long startNanos;
+  private long startNanos;
   private long stageStartNanos;
   private Stage stage = Stage.PROCESSING;
   private int retryCount;
@@ -43,6 +43,12 @@ public final class RequestTrace {
     stageNanos[stage.getIndex()] += elapsedNanos;
     stageStartNanos += elapsedNanos;
     stage = next;
+  }
+
+  /** Removes {@code nanos}, which the request has spent in its current stage. */
+  public void excludeTime(long nanos) {
+    startNanos += nanos;
+    stageStartNanos += nanos;
   }
 
   /** Records a call to {@code node}. Beyond the limit, it replaces the latest node. */

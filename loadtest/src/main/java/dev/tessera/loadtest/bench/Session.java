@@ -63,6 +63,7 @@ public final class Session {
   private final PrintWriter progress;
   private final String bucket;
   private boolean isVersioned;
+  private int tenantDepth;
   private int minSessionCount;
   private @Nullable Instant warmUpTime;
 
@@ -94,6 +95,15 @@ public final class Session {
   /** Makes {@link #runSteps} enable the bucket's versioning, and every data set check versions. */
   public void setVersioned(boolean isVersioned) {
     this.isVersioned = isVersioned;
+  }
+
+  /** Makes {@link #runSteps} enable the bucket's tenants, unless {@code depth} is 0. */
+  public void setTenantDepth(int depth) {
+    tenantDepth = depth;
+  }
+
+  public int getTenantDepth() {
+    return tenantDepth;
   }
 
   /**
@@ -138,7 +148,20 @@ public final class Session {
       }
       createBucketIfMissing();
       if (isVersioned) {
-        enableVersioning();
+        configureBucket(
+            "PutBucketVersioning",
+            "versioning=",
+            "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>");
+      }
+      if (tenantDepth > 0) {
+        configureBucket(
+            "PutBucketTenants",
+            "tenants=",
+            "<TenantConfiguration><Depth>"
+                + tenantDepth
+                + "</Depth><QuotaBytes>"
+                + (1L << 50)
+                + "</QuotaBytes></TenantConfiguration>");
       }
       steps.run();
     } catch (IncompleteRunException e) {
@@ -342,15 +365,12 @@ public final class Session {
     }
   }
 
-  private void enableVersioning() {
-    byte[] body =
-        "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
-            .getBytes(StandardCharsets.UTF_8);
+  private void configureBucket(String operationName, String query, String document) {
+    byte[] body = document.getBytes(StandardCharsets.UTF_8);
     sendRequest(
-        "PutBucketVersioning",
+        operationName,
         new PlainRequest(
-            new HttpRequest(
-                "PUT", "", "versioning=", "", Payload.withChecksum(Body.of(body), body.length)),
+            new HttpRequest("PUT", "", query, "", Payload.withChecksum(Body.of(body), body.length)),
             response -> response.getStatus() == 200));
   }
 

@@ -40,12 +40,14 @@ public record Target(
     }
   }
 
-  /** Returns this target over HTTPS, trusting only the PEM certificates in {@code caFile}. */
-  public Target withHttps(Path caFile) throws SSLException {
+  /**
+   * Returns this target over HTTPS, trusting only {@code caFile}, or the system's if that is null.
+   */
+  public Target withHttps(@Nullable Path caFile) throws SSLException {
     SslContext context =
         SslContextBuilder.forClient()
             .sslProvider(SslProvider.OPENSSL)
-            .trustManager(caFile.toFile())
+            .trustManager(caFile == null ? null : caFile.toFile())
             .endpointIdentificationAlgorithm("HTTPS")
             .build();
     return new Target(

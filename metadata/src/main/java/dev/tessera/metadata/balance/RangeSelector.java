@@ -3,6 +3,7 @@ package dev.tessera.metadata.balance;
 import dev.tessera.disk.KeyValueStore;
 import dev.tessera.metadata.state.KeptRanges;
 import dev.tessera.metadata.state.RangeRows;
+import dev.tessera.metadata.state.tenant.TenantBoundaries;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import java.util.ArrayList;
@@ -74,6 +75,8 @@ public final class RangeSelector {
       case SIZE ->
           ranges.stream()
               .flatMap(range -> SizeSplit.findEnds(store, range, move.sizeBytes()).stream())
+              .map(range -> TenantBoundaries.alignRange(store, range, ranges))
+              .filter(range -> !range.isEmpty())
               .filter(this::keepsBalance)
               .filter(range -> estimateSize(range) <= MAX_SIZE_FRACTION * move.sizeBytes())
               .max(Comparator.comparingLong(this::estimateSize))
@@ -163,6 +166,9 @@ public final class RangeSelector {
     for (int index = 1; index < keys.size(); index++) {
       ObjectKey key = keys.get(index);
       SplitPoints.SplitPoint point = SplitPoints.findBetween(keys.get(index - 1), key);
+      if (!TenantBoundaries.alignBoundary(store, point.position()).equals(point.position())) {
+        continue;
+      }
       if (!point.splitsPrefix()) {
         boundaries.add(new Boundary(point.position(), 1));
       } else if (distribution.listKeys(KeyRange.ofPrefix(key.getParent())).size()

@@ -9,6 +9,7 @@ import dev.tessera.metadata.state.row.MeteredView;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.metadata.state.row.ValueBuffer;
 import dev.tessera.metadata.state.row.VersionRows;
+import dev.tessera.metadata.state.tenant.TenantChanges;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
@@ -20,6 +21,7 @@ import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
+import dev.tessera.protocol.tenant.TenantSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +52,12 @@ final class BatchTransaction {
 
   private final Map<Long, BucketFence> fences = new HashMap<>();
   private final Set<Long> changedFences = new TreeSet<>();
+
+  /** The buckets that had no tenants before this batch changed their fence. */
+  private final Set<Long> bucketsWithoutTenants = new HashSet<>();
+
   private final BlobChanges blobChanges;
+  private final TenantChanges tenants;
   private boolean isFull;
   private boolean isOverwritten;
 
@@ -65,12 +73,22 @@ final class BatchTransaction {
       CallHistory calls,
       long dateLimitMillis,
       DateHistory dates,
-      BlobChanges blobChanges) {
+      BlobChanges blobChanges,
+      @Nullable KeyRange outgoingRange) {
     this.blobChanges = blobChanges;
     this.initialDates = dates;
     this.diskFull = batch.diskFull();
     this.view = new MeteredView(store);
     this.record = record;
+    this.tenants =
+        new TenantChanges(
+            view,
+            new TenantChanges.Context(
+                record,
+                outgoingRange,
+                batch.computeUniqueNumber(),
+                dateLimitMillis,
+                batch.maxReadBytes()));
     this.minGeneration = minGeneration;
     this.objects = new ObjectChanges(view, buffer, batch.requests(), record);
     this.uploads = new UploadChanges(view, buffer, this::reportChange);
@@ -169,6 +187,8 @@ final class BatchTransaction {
       case Mutation.AbortUpload abort -> abortUpload(key, abort.uploadId());
       case Mutation.ExpireUpload expire when expire.allowsClosedBucket() ->
           expireUpload(expire, settings);
+      case Mutation.CountTenant _, Mutation.PurgeTenant _ ->
+          MutationResult.of(tenants.applyMutation(findTenantSettings(key), mutation));
       case Mutation _ when fence.closed() -> MutationResult.of(MutationStatus.BUCKET_CLOSED);
       case Mutation.CheckAttempt _ -> MutationResult.OK;
       case Mutation _ when isOverwritten && fence.isVersioned() ->
@@ -210,6 +230,8 @@ final class BatchTransaction {
               ? mergeSettings(key.getBucketId(), change.settings())
               : MutationResult.of(MutationStatus.PRECONDITION_FAILED);
       case Mutation.CopySettings copy -> mergeSettings(key.getBucketId(), copy.settings());
+      case Mutation.SetQuota _ ->
+          MutationResult.of(tenants.applyMutation(findTenantSettings(key), mutation));
       case Mutation.ExpireVersion expire -> versions.expireVersion(expire, settings);
       case Mutation.ExpireUpload expire -> expireUpload(expire, settings);
     };
@@ -229,6 +251,7 @@ final class BatchTransaction {
     objects.saveTo(changes);
     uploads.saveTo(changes);
     versionRows.saveTo(changes);
+    tenants.saveTo(changes);
     changedFences.forEach(bucketId ->
         changes.put(BucketFence.getRow(bucketId), BucketFence.CODEC.encode(getFence(bucketId))));
   }
@@ -237,6 +260,18 @@ final class BatchTransaction {
   private void reportChange(RecordChange change) {
     blobChanges.addReferences(change.key(), change.getAddedBlobs());
     blobChanges.addGarbage(change.getReleasedBlobs());
+    TenantSettings settings = findTenantSettings(change.key());
+    if (settings != null && change instanceof RecordChange.Version version) {
+      tenants.recordVersion(settings, version.key(), version.before(), version.after());
+    } else if (settings != null && change instanceof RecordChange.Part part) {
+      tenants.recordPart(settings, part.key(), part.uploadId(), part.before(), part.after());
+    }
+  }
+
+  /** {@code growthBytes} may read rows, so it runs only in a bucket with tenants. */
+  private boolean exceedsQuota(ObjectKey key, LongSupplier growthBytes) {
+    TenantSettings settings = findTenantSettings(key);
+    return settings != null && tenants.exceedsQuota(settings, key, growthBytes.getAsLong());
   }
 
   /** Runs a write that refers to new blobs. If it is rejected, nothing will ever refer to them. */
@@ -281,6 +316,11 @@ final class BatchTransaction {
     if (condition.keepsVersions() && versions.isDestructive(mutation.key(), fence.getSettings())) {
       return MutationResult.of(MutationStatus.OVERWRITE_DENIED);
     }
+    // A completion only turns parts, which are counted already, into an object.
+    if (mutation instanceof Mutation.PutObject put
+        && exceedsQuota(put.key(), () -> versions.computeGrowthBytes(put, fence.getSettings()))) {
+      return MutationResult.of(MutationStatus.QUOTA_EXCEEDED);
+    }
     if (object != null && fence.isVersioned()) {
       return versions.addVersion(mutation, object, false, fence.getSettings());
     }
@@ -322,6 +362,9 @@ final class BatchTransaction {
   private MutationResult putPart(Mutation.PutPart mutation) {
     if (!uploads.hasUpload(mutation.key(), mutation.uploadId())) {
       return MutationResult.of(MutationStatus.NO_SUCH_UPLOAD);
+    }
+    if (exceedsQuota(mutation.key(), () -> uploads.computeGrowthBytes(mutation))) {
+      return MutationResult.of(MutationStatus.QUOTA_EXCEEDED);
     }
     uploads.putPart(mutation.key(), mutation.uploadId(), mutation.part());
     return MutationResult.OK;
@@ -393,9 +436,18 @@ final class BatchTransaction {
   }
 
   private MutationResult mergeFence(long bucketId, BucketFence fence) {
+    if (getFence(bucketId).getSettings().tenants() == null) {
+      bucketsWithoutTenants.add(bucketId);
+    }
     fences.put(bucketId, getFence(bucketId).merge(fence));
     changedFences.add(bucketId);
     return MutationResult.OK;
+  }
+
+  /** Tenants start with the next batch, because counting reads the rows from before a batch. */
+  private @Nullable TenantSettings findTenantSettings(ObjectKey key) {
+    TenantSettings settings = getFence(key.getBucketId()).getSettings().tenants();
+    return settings == null || bucketsWithoutTenants.contains(key.getBucketId()) ? null : settings;
   }
 
   private BucketFence getFence(long bucketId) {

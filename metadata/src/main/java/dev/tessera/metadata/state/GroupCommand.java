@@ -53,6 +53,12 @@ public sealed interface GroupCommand {
       int[] overwrittenIndexes,
       boolean keepsNullIndex)
       implements GroupCommand {
+    /** Returns a number that another batch, of any group or history, has only by chance. */
+    long computeUniqueNumber() {
+      int groupId = requests.isEmpty() ? 0 : requests.getFirst().groupId();
+      return version * 0x9e3779b97f4a7c15L + groupId * 0xc2b2ae3d27d4eb4fL;
+    }
+
     /** Creates a batch whose writes have no arrival times. */
     public Batch(
         long version,
@@ -232,4 +238,11 @@ public sealed interface GroupCommand {
   /** Stores a row of {@link KeptRanges}. Needs wire version 4. */
   @Tag(32)
   record KeepRanges(long bucketId, long untilMillis) implements GroupCommand {}
+
+  /**
+   * Records that every tenant in {@code range} was counted in {@code epoch}, unless that has ended.
+   * Needs wire version 4.
+   */
+  @Tag(50)
+  record MarkCounted(int epoch, KeyRange range) implements GroupCommand {}
 }

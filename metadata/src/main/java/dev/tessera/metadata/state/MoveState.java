@@ -69,6 +69,11 @@ public record MoveState(
     return outgoing != null && outgoing.number() == number && outgoing.phase() == Phase.COPYING;
   }
 
+  /** Returns the range of an outgoing move that is not decided, or null. */
+  public @Nullable KeyRange findCopiedRange() {
+    return outgoing != null && outgoing.phase() == Phase.COPYING ? outgoing.range() : null;
+  }
+
   /** Returns the ranges whose rows the group stores: those of {@code record}, and an import. */
   List<KeyRange> listStoredRanges(EpochRecord record) {
     return Stream.concat(

@@ -11,6 +11,8 @@ import dev.tessera.metadata.state.row.RowDeleter;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.metadata.state.row.RowKeys.RowRange;
 import dev.tessera.metadata.state.row.VersionCursor;
+import dev.tessera.metadata.state.tenant.CountedRanges;
+import dev.tessera.metadata.state.tenant.TenantRows;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
@@ -63,6 +65,7 @@ public final class RangeRows {
     rowRanges.add(RowKeys.getPartRows(range));
     rowRanges.add(RowKeys.getUploadRows(range));
     rowRanges.add(RowKeys.getVersionRows(range));
+    rowRanges.addAll(TenantRows.listRowRanges(range));
     return rowRanges;
   }
 
@@ -209,6 +212,8 @@ public final class RangeRows {
         BucketFence merged =
             BucketFence.readFrom(view, row.key()).merge(BucketFence.CODEC.decode(row.value()));
         changes.put(row.key(), BucketFence.CODEC.encode(merged));
+      } else if (CountedRanges.isRow(row.key())) {
+        CountedRanges.importRow(row.key(), row.value(), range, view, changes);
       } else {
         changes.put(row.key(), row.value());
       }
@@ -216,7 +221,8 @@ public final class RangeRows {
   }
 
   /** Removes the rows of a range that the group does not own. Its blobs belong to the owner. */
-  static void clearRange(KeyRange range, WriteSet changes) {
+  static void clearRange(KeyRange range, KeyValueView view, WriteSet changes) {
+    TenantRows.clearRange(range, view, changes);
     for (RowRange rows :
         List.of(
             RowKeys.getObjectRows(range),

@@ -8,6 +8,9 @@ import dev.tessera.metadata.state.MoveState.Phase;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.metadata.state.row.SettingsRows;
 import dev.tessera.metadata.state.row.ValueBuffer;
+import dev.tessera.metadata.state.tenant.CountedRanges;
+import dev.tessera.metadata.state.tenant.TenantBoundaries;
+import dev.tessera.metadata.state.tenant.TenantRows;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.ChangeRecord;
@@ -104,6 +107,11 @@ final class StateTransition {
       case GroupCommand.ReadRange _ -> {}
       case GroupCommand.ExportSegment segment -> accepted = moves.isCopying(segment.id().number());
       case GroupCommand.KeepRanges keep -> KeptRanges.saveRow(keep, changes);
+      case GroupCommand.MarkCounted mark -> {
+        if (mark.epoch() == record.epoch()) {
+          CountedRanges.addRange(mark.range(), view, changes);
+        }
+      }
       case GroupCommand.AbortImport abort -> abortImport(abort.id());
       case GroupCommand.ExpireCalls expire ->
           CallHistory.deleteExpiredRows(
@@ -158,7 +166,16 @@ final class StateTransition {
     BlobChanges blobs = new BlobChanges(garbage, references != null, clockMillis, buffer, changes);
     BatchTransaction transaction =
         new BatchTransaction(
-            view, buffer, record, minGeneration, batch, calls, dateLimitMillis, dates, blobs);
+            view,
+            buffer,
+            record,
+            minGeneration,
+            batch,
+            calls,
+            dateLimitMillis,
+            dates,
+            blobs,
+            moves.findCopiedRange());
     FullDiskCallBudget budget = batch.diskFull() ? new FullDiskCallBudget(view, clockMillis) : null;
     writeResults = new ArrayList<>(batch.requests().size());
     int mutationCount = 0;
@@ -363,7 +380,10 @@ final class StateTransition {
       moves = moves.raiseSequence(replace.sequence()).withNumberOffset(version);
     }
     KeyRange.subtractAll(stored, replace.ranges())
-        .forEach(dropped -> RangeRows.clearRange(dropped, changes));
+        .forEach(dropped -> RangeRows.clearRange(dropped, view, changes));
+    Incoming remaining = moves.incoming();
+    TenantRows.discardCounts(
+        replace.ranges(), remaining == null ? null : remaining.range(), view, changes);
     return replace.ranges().stream().map(range -> new OwnedRange(range, version)).toList();
   }
 
@@ -373,7 +393,7 @@ final class StateTransition {
       return ranges;
     }
     moves = moves.decideOutgoing(moveNumber, Phase.HANDED_OFF);
-    RangeRows.clearRange(outgoing.range(), changes);
+    RangeRows.clearRange(outgoing.range(), view, changes);
     return OwnedRanges.removeRange(ranges, outgoing.range());
   }
 
@@ -388,11 +408,15 @@ final class StateTransition {
     dates = dates.raiseDeletedMillis(adopt.deletedMillis());
     retries.addMovedResults(adopt.retryResults(), clockMillis);
     retries.saveBatch(version, clockMillis, changes);
+    TenantRows.finishImport(incoming.range(), view, changes);
     return OwnedRanges.addRange(ranges, incoming.range(), version);
   }
 
   private boolean startMove(GroupCommand.StartMove start, long index) {
     if (moves.outgoing() != null || start.range().isEmpty() || !record.ownsRange(start.range())) {
+      return false;
+    }
+    if (TenantBoundaries.dividesTenant(view, start.range(), record)) {
       return false;
     }
     moves =
@@ -418,7 +442,8 @@ final class StateTransition {
       return moves.isImporting(begin.id());
     }
     moves = moves.markSeen(begin.id()).withIncoming(new Incoming(begin.id(), begin.range(), 0));
-    RangeRows.clearRange(begin.range(), changes);
+    RangeRows.clearRange(begin.range(), view, changes);
+    TenantRows.beginImport(begin.range(), view, changes);
     return true;
   }
 
@@ -441,7 +466,7 @@ final class StateTransition {
   private void abortImport(MoveState.MoveId id) {
     Incoming incoming = moves.incoming();
     if (incoming != null && incoming.id().equals(id)) {
-      RangeRows.clearRange(incoming.range(), changes);
+      RangeRows.clearRange(incoming.range(), view, changes);
       moves = moves.withIncoming(null);
     }
     moves = moves.markSeen(id);

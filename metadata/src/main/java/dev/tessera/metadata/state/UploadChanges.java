@@ -7,6 +7,7 @@ import dev.tessera.metadata.state.row.RowCodecs;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.metadata.state.row.ValueBuffer;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
@@ -43,6 +44,12 @@ final class UploadChanges {
     rows.putRow(RowKeys.getPartRow(key, uploadId, part.number()), RowCodecs.PART.encode(part));
     onChange.accept(
         new RecordChange.Part(key, uploadId, replaced, part, /* keepsContent= */ false));
+  }
+
+  /** Returns the size of the part, minus that of the one that it would replace. */
+  long computeGrowthBytes(Mutation.PutPart put) {
+    PartRecord replaced = findPart(put.key(), put.uploadId(), put.part().number());
+    return put.part().summary().size() - (replaced == null ? 0 : replaced.summary().size());
   }
 
   @Nullable PartRecord findPart(ObjectKey key, String uploadId, int partNumber) {

@@ -96,6 +96,17 @@ final class VersionChanges {
     return replaced != null && !replaced.isDeleteMarker();
   }
 
+  /** Returns the size of the object, minus that of the version that it would destroy. */
+  long computeGrowthBytes(Mutation.PutObject put, BucketSettings settings) {
+    ObjectRecord replaced =
+        switch (settings.versioning()) {
+          case NEVER_ENABLED -> objects.getSlot(put.key()).getObject();
+          case ENABLED -> null;
+          case SUSPENDED -> findVersion(put.key(), VersionId.NULL);
+        };
+    return put.object().summary().size() - (replaced == null ? 0 : replaced.summary().size());
+  }
+
   /** Returns {@code OK} if {@code source} is null, or is still as its copy has read it. */
   MutationStatus checkSource(ObjectKey key, Condition.@Nullable Source source) {
     if (source == null) {

@@ -1,6 +1,7 @@
 package dev.tessera.protocol.cluster;
 
 import dev.tessera.protocol.cluster.AccessKey.Permission;
+import dev.tessera.rpc.WireVersions;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -50,7 +51,11 @@ public enum Action {
   PUT_BUCKET_OBJECT_LOCK_CONFIGURATION(
       "PutBucketObjectLockConfiguration", Scope.BUCKET, Permission.ADMIN),
   GET_LIFECYCLE_CONFIGURATION("GetLifecycleConfiguration", Scope.BUCKET, Permission.ADMIN),
-  PUT_LIFECYCLE_CONFIGURATION("PutLifecycleConfiguration", Scope.BUCKET, Permission.ADMIN);
+  PUT_LIFECYCLE_CONFIGURATION("PutLifecycleConfiguration", Scope.BUCKET, Permission.ADMIN),
+  // A grant may name the following actions from wire version 4.
+  GET_BUCKET_TENANTS("GetBucketTenants", Scope.BUCKET_SUMMARY, Permission.NONE),
+  PUT_BUCKET_TENANTS("PutBucketTenants", Scope.BUCKET, Permission.ADMIN),
+  PUT_TENANT_QUOTA("PutTenantQuota", Scope.BUCKET, Permission.ADMIN);
 
   /** What an action applies to, which decides the grants that can allow it. */
   public enum Scope {
@@ -88,6 +93,11 @@ public enum Action {
   /** Returns the name without {@code s3:}, such as {@code GetObject}. */
   public String getPolicyName() {
     return policyName;
+  }
+
+  /** Returns the first wire version in which a grant may name this action. */
+  public int getWireVersion() {
+    return compareTo(GET_BUCKET_TENANTS) >= 0 ? WireVersions.VERSION_4 : WireVersions.VERSION_3;
   }
 
   public Scope getScope() {

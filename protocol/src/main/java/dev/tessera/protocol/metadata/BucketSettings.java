@@ -1,6 +1,7 @@
 package dev.tessera.protocol.metadata;
 
 import dev.tessera.protocol.object.Retention;
+import dev.tessera.protocol.tenant.TenantSettings;
 import dev.tessera.rpc.Codec;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -15,17 +16,29 @@ import org.jspecify.annotations.Nullable;
  * @param revision the number of changes so far; of two copies, the higher revision wins
  * @param lockEnabled implies that versioning is enabled, and is never cleared
  * @param encodedRules the lifecycle rules, which stay encoded because each batch reads the settings
+ * @param tenants null unless tenants are enabled, which is permanent; needs wire version 4
  */
 public record BucketSettings(
     long revision,
     Versioning versioning,
     boolean lockEnabled,
     @Nullable DefaultRetention defaultRetention,
-    byte[] encodedRules) {
+    byte[] encodedRules,
+    @Nullable TenantSettings tenants) {
   public static final BucketSettings INITIAL =
       new BucketSettings(0, Versioning.NEVER_ENABLED, false, null, new byte[0]);
 
   private static final Codec<Rules> RULES_CODEC = Codec.of(Rules.class);
+
+  /** Creates settings without tenants. */
+  public BucketSettings(
+      long revision,
+      Versioning versioning,
+      boolean lockEnabled,
+      @Nullable DefaultRetention defaultRetention,
+      byte[] encodedRules) {
+    this(revision, versioning, lockEnabled, defaultRetention, encodedRules, null);
+  }
 
   /** The order is stored. */
   public enum Versioning {
@@ -51,12 +64,13 @@ public record BucketSettings(
   /** Returns the next revision, with {@code newVersioning}. */
   public BucketSettings withVersioning(Versioning newVersioning) {
     return new BucketSettings(
-        revision + 1, newVersioning, lockEnabled, defaultRetention, encodedRules);
+        revision + 1, newVersioning, lockEnabled, defaultRetention, encodedRules, tenants);
   }
 
   /** Returns the next revision, with object lock and versioning enabled. */
   public BucketSettings withLock(@Nullable DefaultRetention newDefault) {
-    return new BucketSettings(revision + 1, Versioning.ENABLED, true, newDefault, encodedRules);
+    return new BucketSettings(
+        revision + 1, Versioning.ENABLED, true, newDefault, encodedRules, tenants);
   }
 
   /** Returns the next revision, with {@code rules}. */
@@ -66,6 +80,13 @@ public record BucketSettings(
         versioning,
         lockEnabled,
         defaultRetention,
-        rules.isEmpty() ? new byte[0] : RULES_CODEC.encode(new Rules(rules)));
+        rules.isEmpty() ? new byte[0] : RULES_CODEC.encode(new Rules(rules)),
+        tenants);
+  }
+
+  /** Returns the next revision, with {@code newTenants}. */
+  public BucketSettings withTenants(TenantSettings newTenants) {
+    return new BucketSettings(
+        revision + 1, versioning, lockEnabled, defaultRetention, encodedRules, newTenants);
   }
 }

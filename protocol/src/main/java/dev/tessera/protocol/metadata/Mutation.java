@@ -9,6 +9,7 @@ import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.Retention;
 import dev.tessera.protocol.object.UploadRecord;
 import dev.tessera.protocol.object.VersionId;
+import dev.tessera.protocol.tenant.Quota;
 import dev.tessera.rpc.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -231,4 +232,19 @@ public sealed interface Mutation {
       return new CheckAttempt(ObjectKey.of(0, name));
     }
   }
+
+  /** Sets the quota of the tenant {@code key}, or removes it. Needs wire version 4. */
+  @Tag(20)
+  record SetQuota(ObjectKey key, @Nullable Quota quota) implements Mutation {}
+
+  /** Counts the next page of the older rows of the tenant {@code key}. Needs wire version 4. */
+  @Tag(21)
+  record CountTenant(ObjectKey key) implements Mutation {}
+
+  /**
+   * Removes a page of the deletions before {@code beforeMillis} from the changes of the tenant
+   * {@code key}, and its row if nothing else remains. Needs wire version 4.
+   */
+  @Tag(22)
+  record PurgeTenant(ObjectKey key, long beforeMillis) implements Mutation {}
 }

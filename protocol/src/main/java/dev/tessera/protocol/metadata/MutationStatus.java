@@ -39,5 +39,7 @@ public enum MutationStatus {
   /** A write that arrived later may have applied. The blobs remain usable. */
   OVERTAKEN,
   /** The bucket has versions, so a copy cannot keep the content of its source. */
-  CONTENT_REQUIRED
+  CONTENT_REQUIRED,
+  /** The write would take its tenant above its quota. */
+  QUOTA_EXCEEDED
 }

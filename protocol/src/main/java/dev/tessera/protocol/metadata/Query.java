@@ -4,6 +4,7 @@ import dev.tessera.protocol.KeyHashes;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.object.VersionId;
+import dev.tessera.protocol.tenant.ChangePosition;
 import dev.tessera.rpc.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -155,6 +156,58 @@ public sealed interface Query {
     @Override
     public Query clipTo(ObjectKey end) {
       return end.isBefore(range.end()) ? new GetSettings(new KeyRange(range.start(), end)) : this;
+    }
+  }
+
+  /**
+   * Where the changes of the tenant {@code key} end. The result is {@link QueryResult.LastChange}
+   * or {@link QueryResult.Uncounted}. Needs wire version 4.
+   */
+  @Tag(8)
+  record GetLastChange(ObjectKey key) implements Point {}
+
+  /**
+   * The changes after {@code position} of the keys of {@code tenant} that start with {@code
+   * keyPrefix}. The result is {@link QueryResult.ChangePage}, {@link QueryResult.Uncounted}, or
+   * {@link QueryResult.ChangesExpired}. Needs wire version 4.
+   */
+  @Tag(9)
+  record ListChanges(ObjectKey tenant, ObjectKey keyPrefix, ChangePosition position, int maxEntries)
+      implements Scan {
+    @Override
+    public ObjectKey prefix() {
+      return tenant;
+    }
+
+    @Override
+    public KeyRange range() {
+      return KeyRange.ofKey(tenant);
+    }
+
+    @Override
+    public Query clipTo(ObjectKey end) {
+      return this;
+    }
+  }
+
+  /**
+   * The usage of the tenants that start in {@code range}. If that is {@link KeyRange#ofKey} of a
+   * tenant, the result has it even if it stores nothing. The result is {@link
+   * QueryResult.UsageSegment} or {@link QueryResult.Uncounted}. Needs wire version 4.
+   */
+  @Tag(10)
+  record ListUsage(KeyRange range, int maxEntries) implements Scan {
+    /** Returns the bucket, because the default quota is one of its settings. */
+    @Override
+    public ObjectKey prefix() {
+      return ObjectKey.of(range.start().getBucketId(), "");
+    }
+
+    @Override
+    public Query clipTo(ObjectKey end) {
+      return end.isBefore(range.end())
+          ? new ListUsage(new KeyRange(range.start(), end), maxEntries)
+          : this;
     }
   }
 }

@@ -2,6 +2,9 @@ package dev.tessera.protocol.metadata;
 
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.tenant.ChangePosition;
+import dev.tessera.protocol.tenant.KeyChange;
+import dev.tessera.protocol.tenant.TenantUsage;
 import dev.tessera.rpc.Tag;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +15,9 @@ import java.util.Optional;
  * stands for.
  */
 public sealed interface QueryResult {
+  /** About the heap of a change or a tenant's usage, apart from its name. */
+  int ENTRY_BYTES = 200;
+
   /** Returns the object of a {@link FoundObject}, and nothing for any other result. */
   default Optional<ObjectRecord> findObject() {
     return this instanceof FoundObject found ? Optional.of(found.decodeObject()) : Optional.empty();
@@ -27,7 +33,13 @@ public sealed interface QueryResult {
       case VersionSegment segment ->
           segment.entries().stream().mapToLong(VersionEntry::estimateBytes).sum();
       case SettingsSegment segment -> segment.settings().encodedRules().length;
-      case Absent _, BucketClosed _, WrongRange _ -> 0;
+      case ChangePage page ->
+          page.changes().stream().mapToLong(change -> ENTRY_BYTES + change.name().length).sum();
+      case UsageSegment segment ->
+          segment.entries().stream()
+              .mapToLong(entry -> ENTRY_BYTES + entry.tenant().bytes().length)
+              .sum();
+      case Absent _, BucketClosed _, WrongRange _, LastChange _, Uncounted _, ChangesExpired _ -> 0;
     };
   }
 
@@ -79,4 +91,25 @@ public sealed interface QueryResult {
   /** The settings that apply at positions before {@code end}. */
   @Tag(8)
   record SettingsSegment(BucketSettings settings, ObjectKey end) implements QueryResult {}
+
+  /** The group has not counted the tenants' older rows yet, or has no tenants in that bucket. */
+  @Tag(9)
+  record Uncounted() implements QueryResult {}
+
+  /** The position of a client that has applied all changes of a tenant. */
+  @Tag(10)
+  record LastChange(ChangePosition position) implements QueryResult {}
+
+  /** Changes in the order of their commits, and the position after them. */
+  @Tag(11)
+  record ChangePage(List<KeyChange> changes, ChangePosition next, boolean isTruncated)
+      implements QueryResult {}
+
+  /** The tenants that start before {@code end}. */
+  @Tag(12)
+  record UsageSegment(List<TenantUsage> entries, ObjectKey end) implements QueryResult {}
+
+  /** Some of the changes after the position are purged, or were lost in a forced recovery. */
+  @Tag(13)
+  record ChangesExpired() implements QueryResult {}
 }

@@ -34,6 +34,10 @@ public final class WitnessRpc {
   public static final RpcMethod<GroupRequests, GroupMarkers> READ_GROUP_MARKERS =
       RpcMethod.of(30, "readGroupMarkers", GroupRequests.class, GroupMarkers.class);
 
+  /** Like {@link #READ_MARKERS}, for waiting requests, which are no load. Needs wire version 4. */
+  public static final RpcMethod<ValidateRequest, ValidateResponse> WATCH_MARKERS =
+      RpcMethod.of(215, "watchMarkers", ValidateRequest.class, ValidateResponse.class);
+
   private WitnessRpc() {}
 
   /**

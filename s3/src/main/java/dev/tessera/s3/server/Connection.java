@@ -199,6 +199,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     return channel.isActive() && !listener.revoked && (slot == null || !slot.isEvicted());
   }
 
+  boolean isDraining() {
+    return listener.draining;
+  }
+
+  boolean tryResume() {
+    updateReading();
+    return slot == null || slot.tryActivate();
+  }
+
   boolean hasFinishedExchange() {
     return hasFinishedExchange;
   }
@@ -240,7 +249,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
       resuming = true;
       channel.eventLoop().execute(this::resumeDecoding);
     }
-    if (slot != null && exchange != null) {
+    if (slot != null && exchange != null && exchange.isSuspended) {
+      slot.suspend(/* holdsBuffers= */ decoder.hasInput() || exchange.getBody().getLength() != 0);
+    } else if (slot != null && exchange != null) {
       slot.setWaitingForClient(
           exchange.getBody().isWaitingForClient() || timeout.isSendingSlowly());
     } else if (slot != null && !decoder.hasInput()) {

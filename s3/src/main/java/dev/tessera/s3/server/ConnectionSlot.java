@@ -105,6 +105,14 @@ final class ConnectionSlot {
     }
   }
 
+  /** Records that the request waits at its client's wish, until {@link #setWaitingForClient}. */
+  synchronized void suspend(boolean holdsBuffers) {
+    setWaitingForClient(true);
+    if (!holdsBuffers) {
+      releaseActivePermit();
+    }
+  }
+
   synchronized void addReceivedBytes(int byteCount) {
     bytesSinceProgress += byteCount;
     if (state == State.WAITING && bytesSinceProgress >= MIN_PROGRESS_BYTES) {

@@ -37,6 +37,7 @@ public final class Exchange {
   boolean responseStarted;
   boolean responseWritten;
   boolean keepAlive;
+  boolean isSuspended;
 
   /** Whether the response has no {@code Content-Length}, and ends with the connection. */
   boolean closeDelimited;
@@ -140,6 +141,26 @@ public final class Exchange {
    */
   public long solicitFin() {
     return connection.getSocket().solicitFin();
+  }
+
+  /** Returns false once the client has left, or the server waits for its requests to end. */
+  public boolean maySuspend() {
+    return isConnected() && !connection.isDraining();
+  }
+
+  /**
+   * Starts a wait that the client has asked for. The connection then counts as idle: it takes none
+   * of the active limit, and can be evicted.
+   */
+  public void suspend() {
+    isSuspended = true;
+    connection.updateReading();
+  }
+
+  /** Ends that wait. Returns false if the active limit allows only a short response. */
+  public boolean tryResume() {
+    isSuspended = false;
+    return connection.tryResume();
   }
 
   /** Sends {@code response}. An exception closes the connection and does not reach the caller. */

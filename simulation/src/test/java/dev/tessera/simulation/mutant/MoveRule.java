@@ -75,9 +75,9 @@ enum MoveRule implements Rule {
       replaceValue("StateTransition", "command.chunkIndex() == incoming.nextChunkIndex()", "true")),
   IMPORT_BEGINS_ONCE(replaceValue("StateTransition", "moves.hasSeen(begin.id())", "false")),
   RANGE_CLEARED_BEFORE_IMPORT(
-      skipStatement("StateTransition", "RangeRows.clearRange(begin.range(), changes);")),
+      skipStatement("StateTransition", "RangeRows.clearRange(begin.range(), view, changes);")),
   RANGE_CLEARED_AFTER_HANDOFF(
-      skipStatement("StateTransition", "RangeRows.clearRange(outgoing.range(), changes);")),
+      skipStatement("StateTransition", "RangeRows.clearRange(outgoing.range(), view, changes);")),
   GENERATION_LIMIT_MOVES(
       replaceValue(
           "StateTransition", "Math.max(minGeneration, adopt.minGeneration())", "minGeneration")),

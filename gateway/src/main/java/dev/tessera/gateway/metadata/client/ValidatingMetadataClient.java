@@ -1,6 +1,7 @@
 package dev.tessera.gateway.metadata.client;
 
 import dev.tessera.gateway.metadata.MetadataClient;
+import dev.tessera.gateway.metadata.PrefixWatcher;
 import dev.tessera.gateway.metadata.ReadListener;
 import dev.tessera.gateway.metadata.WriteListener;
 import dev.tessera.gateway.metadata.WriteSource;
@@ -10,6 +11,7 @@ import dev.tessera.gateway.metadata.directory.WriteDeadline;
 import dev.tessera.gateway.metadata.read.CacheEntry;
 import dev.tessera.gateway.metadata.read.MetadataCache;
 import dev.tessera.gateway.metadata.read.ValidatedReads;
+import dev.tessera.gateway.metadata.watch.MarkerWatcher;
 import dev.tessera.gateway.metadata.write.RoutedWrites;
 import dev.tessera.gateway.pool.OwnerTasks;
 import dev.tessera.gateway.pool.PoolQueues;
@@ -41,6 +43,7 @@ public final class ValidatingMetadataClient implements MetadataClient, OwnerTask
   private final MetadataCache cache;
   private final ValidatedReads reads;
   private final RoutedWrites writes;
+  private final PrefixWatcher watcher;
   private final BatchLoop localLoop;
   private @Nullable PooledReads pooledReads;
 
@@ -54,6 +57,7 @@ public final class ValidatingMetadataClient implements MetadataClient, OwnerTask
       MetadataQueues local, MetadataQueues shared, RandomGenerator random, MeterRegistry metrics) {
     this.directory = local.calls.getDirectory();
     this.cache = local.cache;
+    this.watcher = new MarkerWatcher(local.calls);
     this.localLoop = local.calls.getLoop();
     this.reads = new ValidatedReads(local.reads, shared.reads, random, metrics);
     this.writes = new RoutedWrites(local.writes, shared.writes, this::cacheWrite, metrics);
@@ -62,6 +66,11 @@ public final class ValidatingMetadataClient implements MetadataClient, OwnerTask
   /** Sends the reads that start from now on to their owners, while {@code pool} has any. */
   public void joinPool(PoolQueues pool, ReceivedBlobs blobs) {
     pooledReads = new PooledReads(localLoop, pool, directory, blobs, reads::startRead);
+  }
+
+  @Override
+  public PrefixWatcher getPrefixWatcher() {
+    return watcher;
   }
 
   @Override

@@ -8,12 +8,14 @@ import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.ContentRequest;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.tenant.ChangePosition;
 import dev.tessera.rpc.Codec;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MetadataCache {
   private static final Codec<Query> QUERY_CODEC = Codec.of(Query.class);
+
+  /** Ends the key of a tenant's last change. UTF-8 has no such byte, so no object has that key. */
+  private static final byte LAST_CHANGE_SUFFIX = (byte) 0xff;
+
   private static final int OBJECT_BYTES_PER_INDEX_SLOT = 256;
   private static final int PAGE_BYTES_PER_INDEX_SLOT = 1024;
 
@@ -72,6 +78,11 @@ public final class MetadataCache {
    * Returns the {@code key} of {@code query} for the lookups. That of a listing costs an encoding.
    */
   static byte[] createKey(Query query) {
+    if (query instanceof Query.GetLastChange(ObjectKey tenant)) {
+      byte[] key = Arrays.copyOf(tenant.bytes(), tenant.bytes().length + 1);
+      key[key.length - 1] = LAST_CHANGE_SUFFIX;
+      return key;
+    }
     return query instanceof Query.GetObject(ObjectKey key)
         ? key.bytes()
         : QUERY_CODEC.encode(query);
@@ -161,6 +172,7 @@ public final class MetadataCache {
   static boolean isCacheable(QueryResult result) {
     return result instanceof QueryResult.FoundObject
         || result instanceof QueryResult.Absent
+        || result instanceof QueryResult.LastChange
         || result instanceof QueryResult.ObjectSegment;
   }
 
@@ -168,6 +180,8 @@ public final class MetadataCache {
   private static ByteBuffer encodeResult(QueryResult result) {
     return switch (result) {
       case QueryResult.Absent _ -> allocateValue(0);
+      case QueryResult.LastChange(ChangePosition last) ->
+          allocateValue(2 * Long.BYTES).putLong(last.incarnation()).putLong(last.sequence());
       case QueryResult.FoundObject(byte[] object) -> allocateValue(object.length).put(object);
       case QueryResult.ObjectSegment(byte[] page, ObjectKey end) ->
           allocateValue(Integer.BYTES + end.bytes().length + page.length)
@@ -187,6 +201,11 @@ public final class MetadataCache {
       ObjectKey end = new ObjectKey(readBytes(input, input.getInt()));
       return new QueryResult.ObjectSegment(readBytes(input, input.remaining()), end);
     }
+    if (query instanceof Query.GetLastChange) {
+      long incarnation = input.getLong();
+      long sequence = input.getLong();
+      return new QueryResult.LastChange(new ChangePosition(incarnation, sequence, sequence));
+    }
     return input.hasRemaining()
         ? new QueryResult.FoundObject(readBytes(input, input.remaining()))
         : new QueryResult.Absent();
@@ -199,6 +218,8 @@ public final class MetadataCache {
   }
 
   private RingCache getRing(Query query) {
-    return query instanceof Query.GetObject ? objects : pages;
+    return query instanceof Query.GetObject || query instanceof Query.GetLastChange
+        ? objects
+        : pages;
   }
 }

@@ -26,12 +26,7 @@ final class QueryQueue<T> {
     BatchQueue.Kind kind =
         new BatchQueue.Kind(
             name, /* hasWrites= */ false, MAX_BATCH_WEIGHT, MAX_FULL_BATCHES_IN_FLIGHT);
-    pointReads =
-        new BatchQueue<>(
-            loop,
-            kind,
-            reader -> getQuery.apply(reader) instanceof Query.GetObject ? 1 : SCAN_WEIGHT,
-            sender);
+    pointReads = new BatchQueue<>(loop, kind, reader -> getWeight(getQuery.apply(reader)), sender);
     listings = new BatchQueue<>(loop, kind, _ -> SCAN_WEIGHT, sender);
   }
 
@@ -42,6 +37,12 @@ final class QueryQueue<T> {
   /** Puts {@code readers}, which a response has not served, before all others. */
   void requeue(List<T> readers) {
     readers.reversed().forEach(reader -> selectQueue(reader).addFirst(reader));
+  }
+
+  private static int getWeight(Query query) {
+    return query instanceof Query.GetObject || query instanceof Query.GetLastChange
+        ? 1
+        : SCAN_WEIGHT;
   }
 
   private BatchQueue<T> selectQueue(T reader) {

@@ -126,7 +126,7 @@ public record BucketSettingsOperations(Store store) {
   }
 
   /** Checks the attempt after the settings were read, so a retry's commit fails its revision. */
-  private CompletableFuture<BucketSettings> changeSettings(
+  public CompletableFuture<BucketSettings> changeSettings(
       Request request, UnaryOperator<BucketSettings> change) {
     return store
         .buckets()

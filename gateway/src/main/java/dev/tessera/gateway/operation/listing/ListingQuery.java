@@ -20,7 +20,7 @@ public record ListingQuery(String prefix, String delimiter, int maxEntries, bool
   public static final String OWNER_DETAILS =
       "<ID>" + OWNER_ID + "</ID><DisplayName>" + OWNER_ID + "</DisplayName>";
 
-  static ListingQuery parse(S3Request head, String maxEntriesParameter) {
+  public static ListingQuery parse(S3Request head, String maxEntriesParameter) {
     String encoding = head.getParameter("encoding-type");
     if (encoding != null && !encoding.equals("url")) {
       throw S3Error.INVALID_ARGUMENT.withMessage("encoding-type=" + encoding + " must be url.");
@@ -53,11 +53,11 @@ public record ListingQuery(String prefix, String delimiter, int maxEntries, bool
   }
 
   /** Applies the requested encoding to a key or prefix. */
-  String encodeName(String name) {
+  public String encodeName(String name) {
     return urlEncoded ? PercentEncoding.encodePath(name) : name;
   }
 
-  XmlWriter writeName(XmlWriter xml, String element, byte[] name) {
+  public XmlWriter writeName(XmlWriter xml, String element, byte[] name) {
     return urlEncoded
         ? xml.openElement(element)
             .writeMarkup(encodeName(new String(name, UTF_8)))
@@ -65,7 +65,7 @@ public record ListingQuery(String prefix, String delimiter, int maxEntries, bool
         : xml.openElement(element).writeText(name).closeElement(element);
   }
 
-  XmlWriter writeDelimiterAndEncoding(XmlWriter xml) {
+  public XmlWriter writeDelimiterAndEncoding(XmlWriter xml) {
     return xml.writeElement("Delimiter", delimiter.isEmpty() ? null : encodeName(delimiter))
         .writeElement("EncodingType", urlEncoded ? "url" : null);
   }

@@ -55,7 +55,7 @@ public final class BucketResolver {
   }
 
   /** Returns the cached bucket if an operation can use it at once, or else null. */
-  @Nullable Bucket findUsableBucket(String name) {
+  public @Nullable Bucket findUsableBucket(String name) {
     Bucket cached = registry.getCachedBucket(name);
     return cached == null || cached.lockPending() ? null : cached;
   }

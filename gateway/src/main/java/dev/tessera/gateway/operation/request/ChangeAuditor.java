@@ -156,12 +156,13 @@ public final class ChangeAuditor {
   private static String describeSettings(Request request, BucketSettings settings) {
     List<LifecycleRule> rules = settings.decodeRules();
     return "versioning=%s lockEnabled=%s defaultRetention=%s %s"
-        .formatted(
-            settings.versioning(),
-            settings.lockEnabled(),
-            settings.defaultRetention(),
-            request.operation == Operation.PUT_BUCKET_LIFECYCLE_CONFIGURATION || rules.isEmpty()
-                ? "lifecycleRules=" + rules
-                : "lifecycleRuleCount=" + rules.size());
+            .formatted(
+                settings.versioning(),
+                settings.lockEnabled(),
+                settings.defaultRetention(),
+                request.operation == Operation.PUT_BUCKET_LIFECYCLE_CONFIGURATION || rules.isEmpty()
+                    ? "lifecycleRules=" + rules
+                    : "lifecycleRuleCount=" + rules.size())
+        + (settings.tenants() == null ? "" : " tenants=" + settings.tenants());
   }
 }

@@ -88,6 +88,8 @@ public final class Failures {
           throw createUnavailable("The write was delayed, and could have undone a later one.");
       case STORAGE_FULL ->
           throw S3Error.INSUFFICIENT_STORAGE.withMessage("The disk of a metadata replica is full.");
+      case QUOTA_EXCEEDED ->
+          throw S3Error.QUOTA_EXCEEDED.withMessage("The write would exceed the tenant's quota.");
       case BUCKET_NOT_EMPTY ->
           throw S3Error.BUCKET_NOT_EMPTY.withMessage("The bucket is not empty.");
       case ATTEMPT_ABORTED,

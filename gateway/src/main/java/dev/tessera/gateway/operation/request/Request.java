@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 /** The state of one request, filled in as it is parsed and authenticated. */
 public final class Request implements Requester, ClientConnection, Caller {
   public final Exchange exchange;
-  public final long startNanos = System.nanoTime();
+
+  /** The start of the request, plus the time that it has asked to wait. */
+  public long startNanos = System.nanoTime();
+
   public final RequestTrace trace = new RequestTrace(startNanos);
   public S3Request head;
   public @Nullable Operation operation;
@@ -73,6 +76,12 @@ public final class Request implements Requester, ClientConnection, Caller {
     this.authenticator = authenticator;
     this.exchange = exchange;
     this.head = head;
+  }
+
+  /** Keeps a wait that the client has asked for out of the latency metrics and the logs. */
+  public void excludeWait(long nanos) {
+    startNanos += nanos;
+    trace.excludeTime(nanos);
   }
 
   /** Ends the request. Call this or {@link #sendError} exactly once. */

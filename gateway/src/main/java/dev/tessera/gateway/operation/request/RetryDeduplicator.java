@@ -242,7 +242,7 @@ public final class RetryDeduplicator {
     if (request.hasEndedCredentials) {
       routeRequest(request);
     }
-    return this.<S3Response>rejectTarget(request, CallTarget.ofKey(request.head.key()), failure)
+    return this.<S3Response>rejectTarget(request, getTarget(request), failure)
         .exceptionallyCompose(rejection ->
             Futures.unwrap(rejection) instanceof CallAppliedException
                     && RetryPolicy.isBucketChange(request.operation)
@@ -255,6 +255,18 @@ public final class RetryDeduplicator {
                 Failures.isSlowDown(rejection)
                     ? S3Error.REQUEST_THROTTLED.withMessage("Reduce the request rate.")
                     : rejection));
+  }
+
+  /** A change of a quota has its row at its tenant. */
+  private static CallTarget getTarget(Request request) {
+    boolean changesQuota =
+        request.operation == Operation.PUT_TENANT_QUOTA
+            || request.operation == Operation.DELETE_TENANT_QUOTA;
+    String prefix = changesQuota ? request.head.getParameter("prefix", "") : "";
+    return CallTarget.ofKey(
+        changesQuota && prefix.getBytes(UTF_8).length <= Names.MAX_KEY_BYTES
+            ? prefix
+            : request.head.key());
   }
 
   /** The operation determines the key at which an earlier attempt has its row. */

@@ -68,6 +68,7 @@ public final class CallAttempt {
       // One DeleteObjects call may name several versions of a key.
       case Mutation.DeleteVersion delete -> delete.versionId().format();
       case Mutation.SetRetention set -> String.valueOf(set.retention());
+      case Mutation.SetQuota set -> set.quota() == null ? "" : Long.toString(set.quota().bytes());
       case Mutation.SetLegalHold set -> set.legalHold().name();
       case Mutation.ChangeSettings change -> Long.toString(change.settings().revision());
       // Each attempt has its own upload ID. Only a certain retry may get that of another.

@@ -55,6 +55,7 @@ public final class InvocationHashes {
       case Mutation.SetRetention _ -> "SetRetention";
       case Mutation.SetLegalHold _ -> "SetLegalHold";
       case Mutation.CheckAttempt _ -> "CheckAttempt";
+      case Mutation.SetQuota _ -> "SetQuota";
       default ->
           throw new IllegalArgumentException(
               "No SDK call makes a mutation of type=" + mutation.getClass().getName());

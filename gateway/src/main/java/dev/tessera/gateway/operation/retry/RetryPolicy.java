@@ -31,6 +31,7 @@ public final class RetryPolicy {
           Operation.PUT_OBJECT_LOCK_CONFIGURATION,
           Operation.PUT_BUCKET_LIFECYCLE_CONFIGURATION,
           Operation.DELETE_BUCKET_LIFECYCLE,
+          Operation.PUT_BUCKET_TENANTS,
           Operation.PUT_BUCKET_CORS,
           Operation.DELETE_BUCKET_CORS);
 
@@ -113,7 +114,9 @@ public final class RetryPolicy {
       return Step.NONE;
     }
     // Only a caller that could also store rows by its writes gets these.
-    return status == 404 || status == 412 || status == 507 ? Step.RECORD_UNMETERED : Step.RECORD;
+    return status == 404 || status == 412 || status == 507 || error == S3Error.QUOTA_EXCEEDED
+        ? Step.RECORD_UNMETERED
+        : Step.RECORD;
   }
 
   /**

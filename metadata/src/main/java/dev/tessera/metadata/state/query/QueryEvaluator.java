@@ -11,6 +11,7 @@ import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.metadata.state.row.ValueBuffer;
 import dev.tessera.metadata.state.row.VersionCursor;
 import dev.tessera.metadata.state.row.VersionRows;
+import dev.tessera.metadata.state.tenant.TenantQueries;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.CommonPrefixes;
@@ -98,11 +99,18 @@ public final class QueryEvaluator {
       case Query.ListObjects list ->
           new QueryResult.ObjectSegment(readPage(list), list.range().end());
       case Query.GetUpload get -> getUpload(get, maxPartBytes);
+      case Query.GetLastChange get -> createTenantQueries(fence).getLastChange(get);
+      case Query.ListChanges list -> createTenantQueries(fence).listChanges(list);
+      case Query.ListUsage list -> createTenantQueries(fence).listUsage(list);
       case Query.ListUploads list ->
           new QueryResult.UploadSegment(
               listUploads(view, list.range(), list.afterUploadId(), list.maxEntries()),
               list.range().end());
     };
+  }
+
+  private TenantQueries createTenantQueries(BucketFence fence) {
+    return new TenantQueries(view, record, fence.getSettings().tenants());
   }
 
   private byte[] readPage(Query.ListObjects query) {

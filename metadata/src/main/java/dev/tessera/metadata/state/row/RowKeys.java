@@ -60,6 +60,8 @@ public final class RowKeys {
    */
   private static final byte VERSIONS = 'V';
 
+  // The lower-case letters are the tables of {@code TenantRows}.
+
   private static final long MARKER_SUFFIX = 0;
   private static final long NULL_VERSION_SUFFIX = -1;
 
@@ -227,7 +229,8 @@ public final class RowKeys {
     return getNumberedRow(table, ByteBuffer.wrap(bucketId).getLong());
   }
 
-  private static RowRange getEscapedRows(byte table, KeyRange range) {
+  /** Returns the rows of the positions in {@code range}, in a table of {@link #encodeSuffixed}. */
+  public static RowRange getEscapedRows(byte table, KeyRange range) {
     return new RowRange(
         allocateRow(table, range.start().bytes(), 0).array(),
         allocateRow(table, range.end().bytes(), 0).array());
@@ -237,7 +240,8 @@ public final class RowKeys {
     return encodeSuffixed(VERSIONS, key, suffix);
   }
 
-  private static byte[] encodeSuffixed(byte table, ObjectKey key, long suffix) {
+  /** Returns a row key that is ordered by {@code key}, and then by {@code suffix}. */
+  public static byte[] encodeSuffixed(byte table, ObjectKey key, long suffix) {
     return allocateRow(table, key.bytes(), Long.BYTES).putLong(suffix).array();
   }
 

@@ -1,4 +1,4 @@
-package dev.tessera.cli.load;
+package dev.tessera.cli.endpoint;
 
 import dev.tessera.loadtest.client.Target;
 import dev.tessera.loadtest.driver.ServerProcess;
@@ -15,15 +15,15 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The variables that describe the store under test, from a shell file or from the environment. */
-record TargetEnvironment(Map<String, String> variables, String origin) {
+/** The variables that describe an S3 store, from a shell file or from the environment. */
+public record TargetEnvironment(Map<String, String> variables, String origin) {
   private static final Pattern ASSIGNMENT =
       Pattern.compile("^(?:export )?(\\w+)=(['\"]?)(.*)\\2$", Pattern.MULTILINE);
 
   /**
    * Reads {@code dataDirectory/env}, or the process environment if {@code dataDirectory} is null.
    */
-  static TargetEnvironment read(@Nullable Path dataDirectory) {
+  public static TargetEnvironment read(@Nullable Path dataDirectory) {
     if (dataDirectory == null) {
       return new TargetEnvironment(System.getenv(), "the environment; set it or pass --data-dir");
     }
@@ -44,13 +44,13 @@ record TargetEnvironment(Map<String, String> variables, String origin) {
     return new TargetEnvironment(variables, file.toString());
   }
 
-  TargetEnvironment withEndpoints(String endpoints) {
+  public TargetEnvironment withEndpoints(String endpoints) {
     Map<String, String> changed = new HashMap<>(variables);
     changed.put("ENDPOINTS", endpoints);
     return new TargetEnvironment(changed, origin);
   }
 
-  Target createTarget(String bucket) {
+  public Target createTarget(String bucket) {
     if (!bucket.matches("[a-z0-9.-]{3,63}")) {
       throw new IllegalArgumentException("'" + bucket + "' is not a valid bucket name");
     }
@@ -65,7 +65,7 @@ record TargetEnvironment(Map<String, String> variables, String origin) {
   }
 
   /** Returns the processes in {@code PIDS}, which is separated by spaces or commas. */
-  List<ServerProcess> parseProcesses() {
+  public List<ServerProcess> parseProcesses() {
     return Pattern.compile("\\d+")
         .matcher(variables.getOrDefault("PIDS", ""))
         .results()
@@ -75,7 +75,7 @@ record TargetEnvironment(Map<String, String> variables, String origin) {
         .toList();
   }
 
-  private String getRequired(String name) {
+  String getRequired(String name) {
     String value = variables.get(name);
     if (value == null || value.isBlank()) {
       throw new IllegalArgumentException(name + " is missing from " + origin);
