@@ -12,6 +12,7 @@ import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcServer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** Answers the storage nodes' queries of back references, on the scan executor. */
@@ -23,6 +24,11 @@ record ReferenceService(NodeContext node, IntFunction<GroupReplica> replicaLooku
 
   private CompletableFuture<ReferencePage> listReferences(ListRequest request) {
     int maxRowCount = Math.clamp(request.maxRowCount(), 1, ReferenceRpc.MAX_PAGE_BLOB_COUNT);
+    if (request.omitsStaleRows()) {
+      return runLookup(
+          request.groupId(),
+          queries -> queries.listVerifiedReferences(request.spans(), maxRowCount));
+    }
     return replicaLookup
         .apply(request.groupId())
         .scanSnapshot((view, state) ->
@@ -36,10 +42,15 @@ record ReferenceService(NodeContext node, IntFunction<GroupReplica> replicaLooku
           "blobCount=%d exceeds %d"
               .formatted(request.blobs().size(), ReferenceRpc.MAX_PAGE_BLOB_COUNT));
     }
-    GroupReplica replica = replicaLookup.apply(request.groupId());
+    return runLookup(request.groupId(), queries -> queries.findReferences(request.blobs()));
+  }
+
+  private CompletableFuture<ReferencePage> runLookup(
+      int groupId, Function<ReferenceQueries, ReferenceQueries.Lookup> query) {
+    GroupReplica replica = replicaLookup.apply(groupId);
     return replica
         .scanSnapshot(
-            (view, state) -> new ReferenceQueries(view, state).findReferences(request.blobs()))
+            (view, state) -> query.apply(new ReferenceQueries(view, state)))
         .thenApply(lookup -> {
           if (!lookup.staleBlobs().isEmpty()) {
             node.scheduler().execute(() -> pruneRows(replica, lookup.staleBlobs()));

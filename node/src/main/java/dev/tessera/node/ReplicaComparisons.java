@@ -9,6 +9,7 @@ final class ReplicaComparisons {
 
   /** Call it before {@code coordinator} starts. */
   static void connectHost(JraftHost host, CoordinatorClient coordinator) {
+    host.setWireVersion(() -> coordinator.getMap().wireVersion());
     host.setComparisonAllowed(true);
     coordinator.reportDivergence(host::hasDivergedReplica);
   }

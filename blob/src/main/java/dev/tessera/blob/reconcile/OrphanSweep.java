@@ -58,7 +58,7 @@ final class OrphanSweep {
     }
     newSpans.removeIf(BlobSpan::isEmpty);
     for (List<BlobSpan> spans = newSpans; !spans.isEmpty(); ) {
-      IndexChunk chunk = compareChunk(spans);
+      IndexChunk chunk = compareChunk(spans, /* isAudit= */ false);
       chunk
           .spans()
           .forEach(
@@ -66,7 +66,7 @@ final class OrphanSweep {
       spans = BlobSpan.startAllAt(spans, chunk.next());
     }
     BlobRef auditStart = index.readAuditCursor().getBlob(0, 0);
-    BlobRef next = compareChunk(BlobSpan.startAllAt(sweptSpans, auditStart)).next();
+    BlobRef next = compareChunk(BlobSpan.startAllAt(sweptSpans, auditStart), /* isAudit= */ true).next();
     index.setAuditCursor(next == null ? BatchKey.MIN : BatchKey.of(next));
   }
 
@@ -82,12 +82,14 @@ final class OrphanSweep {
     }
   }
 
-  /** Resolves the blobs of the first chunk of {@code spans} that only one side has. */
-  private IndexChunk compareChunk(List<BlobSpan> spans) throws InterruptedException {
+  /**
+   * Resolves the blobs of the first chunk of {@code spans} that only one side has. An audit also
+   * finds the orphans that have a stale back reference.
+   */
+  private IndexChunk compareChunk(List<BlobSpan> spans, boolean isAudit) throws InterruptedException {
     IndexChunk chunk = IndexChunk.read(index, spans, source.getMaxBlobCount());
     List<BlobRef> differingBlobs = new ArrayList<>();
-    source.visitReferences(
-        chunk.spans(),
+    ReferenceSource.Visitor visitor =
         page -> {
           referenceCount += page.size();
           for (ReferenceRpc.Reference found : page) {
@@ -98,7 +100,12 @@ final class OrphanSweep {
           if (differingBlobs.size() >= source.getMaxBlobCount()) {
             resolveBlobs(differingBlobs);
           }
-        });
+        };
+    if (isAudit) {
+      source.visitVerifiedReferences(chunk.spans(), visitor);
+    } else {
+      source.visitReferences(chunk.spans(), visitor);
+    }
     differingBlobs.addAll(chunk.storedBlobs());
     resolveBlobs(differingBlobs);
     return chunk;

@@ -62,7 +62,7 @@ public final class ReferenceIndex extends ReferenceSource {
             groups.new Selection(),
             attempt,
             ReferenceRpc.LIST_REFERENCES,
-            groupId -> new ListRequest(groupId, List.of(), 1));
+            groupId -> new ListRequest(groupId, List.of(), 1, /* omitsStaleRows= */ false));
     if (pages.stream().anyMatch(page -> !page.isComplete())) {
       return false;
     }
@@ -85,6 +85,18 @@ public final class ReferenceIndex extends ReferenceSource {
     int maxRowCount =
         Math.max(
             MIN_PAGE_ROW_COUNT, MAX_ROUND_ROW_COUNT / Math.max(1, groups.collectOwners().size()));
+    visitPages(spans, maxRowCount, /* omitsStaleRows= */ false, visitor);
+  }
+
+  @Override
+  public void visitVerifiedReferences(List<BlobSpan> spans, Visitor visitor)
+      throws InterruptedException {
+    visitPages(spans, MIN_PAGE_ROW_COUNT, /* omitsStaleRows= */ true, visitor);
+  }
+
+  private void visitPages(
+      List<BlobSpan> spans, int maxRowCount, boolean omitsStaleRows, Visitor visitor)
+      throws InterruptedException {
     List<BlobSpan> remainingSpans = spans;
     while (!remainingSpans.isEmpty()) {
       List<BlobSpan> requestedSpans = remainingSpans;
@@ -92,7 +104,7 @@ public final class ReferenceIndex extends ReferenceSource {
           readRound(
               groups.new Selection(),
               ReferenceRpc.LIST_REFERENCES,
-              groupId -> new ListRequest(groupId, requestedSpans, maxRowCount));
+              groupId -> new ListRequest(groupId, requestedSpans, maxRowCount, omitsStaleRows));
       visitor.visitPage(round.references());
       remainingSpans = BlobSpan.startAllAt(requestedSpans, round.next());
     }

@@ -58,6 +58,12 @@ public abstract sealed class ReferenceSource permits ReferenceIndex, ReferenceSc
   public abstract void visitReferences(List<BlobSpan> spans, Visitor visitor)
       throws InterruptedException;
 
+  /** Like {@link #visitReferences}, but omits stale back references, which reads each object. */
+  public void visitVerifiedReferences(List<BlobSpan> spans, Visitor visitor)
+      throws InterruptedException {
+    visitReferences(spans, visitor);
+  }
+
   /** Asks the leader and one other replica of every group. */
   public final Evidence findReferences(Collection<BlobRef> blobs) throws InterruptedException {
     NavigableSet<BlobRef> sortedBlobs = new TreeSet<>(BlobRef.NAME_ORDER);

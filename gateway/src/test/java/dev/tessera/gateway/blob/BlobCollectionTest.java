@@ -10,6 +10,7 @@ import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.metadata.ReferenceRpc;
+import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -278,6 +279,20 @@ class BlobCollectionTest extends BlobClusterFixture {
     for (FaultyNode node : cluster.nodes) {
       waitUntil(() -> node.getLiveBytes() <= sumLengths(contents.keySet()));
       cluster.assertStoredOn(node, contents);
+    }
+  }
+
+  @Test
+  void theAuditCollectsAnOrphanThatHasAStaleBackReference() throws IOException {
+    FakeGroup group = startClusterWithCollector(200);
+    Set<BlobRef> blobs = group.uploadMix(20).keySet();
+    BlobRef orphan = blobs.iterator().next();
+    group.staleBackReferences.add(orphan);
+    group.references.remove(orphan);
+
+    for (FaultyNode node : cluster.nodes) {
+      waitUntil(() -> node.getLiveBytes() == sumLengths(group.references));
+      client.awaitStatus(node, group.references, ReadStatus.FOUND);
     }
   }
 

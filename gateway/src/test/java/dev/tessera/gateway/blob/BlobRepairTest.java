@@ -47,6 +47,22 @@ class BlobRepairTest extends BlobClusterFixture {
   }
 
   @Test
+  void aRestartWithoutMissedWritesListsNoRow() throws IOException {
+    startCluster(3);
+    client.writeMix(500);
+    waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.isSynced(1)));
+    FaultyNode node = cluster.getNode(3);
+    waitUntil(() -> node.getLiveBytes() == cluster.getNode(1).getLiveBytes());
+    double listedCount = cluster.getNode(1).getCount("tessera.blob.listed.rows");
+
+    node.stop();
+    node.start();
+    waitUntil(() -> node.isSynced(1));
+
+    assertThat(cluster.getNode(1).getCount("tessera.blob.listed.rows")).isEqualTo(listedCount);
+  }
+
+  @Test
   void deletedBlobsAreNotCopiedFromReplicaThatMissedDeletion() throws IOException {
     startCluster(3);
     var deleted = client.writeMix(100);

@@ -75,6 +75,9 @@ final class FakeGroup {
   /** Called for each lookup of blobs, after its references have been read. */
   volatile Runnable lookupListener = () -> {};
 
+  /** The blobs with a back reference that no row of their key confirms. */
+  final Set<BlobRef> staleBackReferences = ConcurrentHashMap.newKeySet();
+
   volatile boolean hasCompleteBackReferences = true;
 
   /** The references that the leader has lost, and the followers have. */
@@ -168,12 +171,15 @@ final class FakeGroup {
         });
     server.register(
         ReferenceRpc.LIST_REFERENCES,
-        request ->
-            completedFuture(
-                readReferences(
-                    isLeader,
-                    request.spans().isEmpty(),
-                    blob -> request.spans().stream().anyMatch(span -> span.contains(blob)))));
+        request -> {
+          Predicate<BlobRef> isRequested =
+              blob -> request.spans().stream().anyMatch(span -> span.contains(blob));
+          ReferencePage page = readReferences(isLeader, request.spans().isEmpty(), isRequested);
+          staleBackReferences.stream()
+              .filter(blob -> !request.omitsStaleRows() && isRequested.test(blob))
+              .forEach(blob -> page.references().add(new Reference(blob, 0)));
+          return completedFuture(page);
+        });
     server.register(
         ReferenceRpc.FIND_REFERENCES,
         request -> {

@@ -45,6 +45,15 @@ public record ReferenceQueries(KeyValueView view, GroupState state) {
     return createPage(references, next);
   }
 
+  /** Like {@link #listReferences}, but checks each row as {@link #findReferences} does. */
+  public Lookup listVerifiedReferences(List<BlobSpan> spans, int maxRowCount) {
+    ReferencePage listed = listReferences(spans, maxRowCount);
+    Lookup lookup = findReferences(listed.references().stream().map(Reference::blob).toList());
+    return lookup.page().next() != null
+        ? lookup
+        : new Lookup(createPage(lookup.page().references(), listed.next()), lookup.staleBlobs());
+  }
+
   /** Checks the row of each of the sorted {@code blobs} against the rows of its key. */
   public Lookup findReferences(List<BlobRef> blobs) {
     List<Reference> references = new ArrayList<>();

@@ -109,6 +109,20 @@ class BackReferencesTest {
   }
 
   @Test
+  void aVerifiedListingOmitsStaleRowsAndKeepsItsPosition() {
+    completeBuild();
+    group.write(createPut("a", "etag", 1), createPut("b", "etag", 2), createPut("c", "etag", 3));
+    group.write(createPut("a", "etag", 4));
+
+    ReferenceQueries.Lookup lookup =
+        createQueries().listVerifiedReferences(List.of(BlobSpan.ALL), 2);
+
+    assertThat(getIds(lookup.page())).containsExactly(2L);
+    assertThat(lookup.staleBlobs()).isEqualTo(createBlobs(1));
+    assertThat(lookup.page().next()).isEqualTo(createBlobs(3).getFirst());
+  }
+
+  @Test
   void spillsTheRowsOfALargeObjectWithALongKey() {
     List<BlobRef> blobs = createBlobs(LongStream.range(0, 20_000).toArray());
     WriteSet changes = new WriteSet();

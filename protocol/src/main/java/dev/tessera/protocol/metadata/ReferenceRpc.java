@@ -26,8 +26,12 @@ public final class ReferenceRpc {
 
   private ReferenceRpc() {}
 
-  /** Asks for up to {@code maxRowCount} rows of {@code spans}, which are sorted and disjoint. */
-  public record ListRequest(int groupId, List<BlobSpan> spans, int maxRowCount) {}
+  /**
+   * Asks for up to {@code maxRowCount} rows of {@code spans}, which are sorted and disjoint.
+   *
+   * @param omitsStaleRows whether each row is checked against the rows of its key, as in a lookup
+   */
+  public record ListRequest(int groupId, List<BlobSpan> spans, int maxRowCount, boolean omitsStaleRows) {}
 
   /** Asks about {@code blobs}, which are in {@link BlobRef#NAME_ORDER}. */
   public record FindRequest(int groupId, List<BlobRef> blobs) {}

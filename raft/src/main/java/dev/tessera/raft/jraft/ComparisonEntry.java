@@ -6,6 +6,7 @@ import dev.tessera.rpc.Tag;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log entry of the comparison of replicas. It changes no row, and the state machine does not get
@@ -17,9 +18,13 @@ sealed interface ComparisonEntry {
 
   Codec<ComparisonEntry> CODEC = Codec.of(ComparisonEntry.class);
 
-  /** Each replica hashes its rows from {@code startKey}, and reports that to {@code leader}. */
+  /**
+   * Each replica hashes its rows from {@code startKey}, and reports that to {@code leader}.
+   *
+   * @param cursor from wire version 4, where another leader may continue the pass
+   */
   @Tag(1)
-  record HashPage(long requestId, NodeRef leader, byte[] startKey, int maxBytes)
+  record HashPage(long requestId, NodeRef leader, byte[] startKey, int maxBytes, @Nullable ComparisonCursor cursor)
       implements ComparisonEntry {}
 
   /**

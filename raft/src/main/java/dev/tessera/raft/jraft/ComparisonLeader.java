@@ -60,7 +60,8 @@ final class ComparisonLeader {
     long term = driver.getLeaderTerm();
     if (term != passTerm) {
       passTerm = term;
-      pass = null;
+      ComparisonCursor cursor = term == 0 ? null : replica.getCursor();
+      pass = cursor == null ? null : new ComparisonPass(cursor);
       request = null;
     }
     List<NodeRef> voters = driver.getVoters();
@@ -95,7 +96,7 @@ final class ComparisonLeader {
     if (voters.stream().allMatch(voter -> voter.equals(self) || membership.isResponsive(voter))) {
       request =
           new Request(ThreadLocalRandom.current().nextLong(), System.nanoTime(), new HashMap<>());
-      appendEntry(new HashPage(request.id(), self, pass.getStartKey(), PAGE_BYTES));
+      appendEntry(new HashPage(request.id(), self, pass.getStartKey(), PAGE_BYTES, replica.allowsCursors() ? pass.getCursor() : null));
     }
   }
 

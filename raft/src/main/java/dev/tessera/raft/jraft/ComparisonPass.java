@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares the stores of all voters, page by page. Only the whole pass has a result: a majority for
  * one page may include a store that is wrong in another, and must not become a rebuild's source.
+ *
+ * <p>While all pages are equal, a pass also continues after a store has been reopened. It can then
+ * only confirm that the stores are equal: a difference, or a copy that awaits its verification,
+ * makes it start again.
  */
 final class ComparisonPass {
   /** The IDs of the stores, grouped by equality of all pages so far. Empty before the first. */
@@ -22,6 +26,23 @@ final class ComparisonPass {
 
   private byte[] startKey = new byte[0];
   private boolean repeatsPage;
+
+  /** Whether other stores than those of {@link #equalStoreIds} have hashed some earlier pages. */
+  private boolean hasChangedStores;
+
+  ComparisonPass() {}
+
+  ComparisonPass(ComparisonCursor cursor) {
+    startKey = cursor.startKey();
+    equalStoreIds = List.of(cursor.storeIds());
+  }
+
+  /** Returns null at the first page, and once a page has differed. */
+  @Nullable ComparisonCursor getCursor() {
+    return startKey.length == 0 || equalStoreIds.size() > 1
+        ? null
+        : new ComparisonCursor(startKey, hasChangedStores ? List.of() : equalStoreIds.getFirst());
+  }
 
   /** Returns the start of the page to hash next. */
   byte[] getStartKey() {
@@ -42,10 +63,11 @@ final class ComparisonPass {
     List<Long> storeIds = equalStoreIds.stream().flatMap(List::stream).toList();
     if (storeIds.size() != reports.size() || !hashesByStoreId.keySet().containsAll(storeIds)) {
       // The earlier pages say nothing about another voter or a replaced store.
-      equalStoreIds = List.of();
-      startKey = new byte[0];
-      repeatsPage = false;
-      return null;
+      if (getCursor() == null) {
+        return restartPass();
+      }
+      hasChangedStores = true;
+      equalStoreIds = List.of(List.copyOf(hashesByStoreId.keySet()));
     }
     List<List<Long>> refined =
         equalStoreIds.stream()
@@ -60,6 +82,9 @@ final class ComparisonPass {
     if (repeatsPage) {
       return null;
     }
+    if (hasChangedStores && (refined.size() > 1 || reports.stream().anyMatch(PageReport::isCopy))) {
+      return restartPass();
+    }
     equalStoreIds = refined;
     // The pages of stores that differ can end at different keys. The lowest one skips no row.
     startKey =
@@ -69,6 +94,14 @@ final class ComparisonPass {
             .min(Arrays::compareUnsigned)
             .orElse(new byte[0]);
     return startKey.length > 0 ? null : createResult(reports);
+  }
+
+  private @Nullable PassResult restartPass() {
+    equalStoreIds = List.of();
+    startKey = new byte[0];
+    repeatsPage = false;
+    hasChangedStores = false;
+    return null;
   }
 
   /** A copy has the errors of its source, so it does not count toward a majority. */

@@ -18,6 +18,7 @@ import java.security.SecureRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,9 @@ final class ComparisonReplica implements AutoCloseable {
   /** A replay of the log would otherwise hash every page of the earlier passes. */
   private static final int MAX_QUEUED_PAGES = 1;
 
+  /** A smaller store is compared after each start, even if the last pass was recent. */
+  private static final long MIN_POSTPONED_TABLE_BYTES = 256 << 20;
+
   private final String groupName;
   private final HostResources host;
   private final RocksDbStore store;
@@ -45,6 +49,7 @@ final class ComparisonReplica implements AutoCloseable {
   private final StateMachine<?> stateMachine;
   private final ReplicaFailure failure;
   private final ExecutorService hashExecutor;
+  private final ComparisonProgress progress;
 
   /** Confined to the apply thread. */
   private long storeId = STORE_IDS.nextLong();
@@ -73,12 +78,30 @@ final class ComparisonReplica implements AutoCloseable {
     this.stateMachine = stateMachine;
     this.failure = failure;
     hashExecutor = Threads.createPool("raft-compare-" + groupName, 1, MAX_QUEUED_PAGES);
+    progress =
+        new ComparisonProgress(copyMarker.resolveSibling("comparison"), host.allowsCursors());
     scheduleRetry();
+  }
+
+  boolean allowsCursors() {
+    return host.allowsCursors().getAsBoolean();
+  }
+
+  /** Returns where a new leader continues the pass of an earlier one, or null. */
+  @Nullable ComparisonCursor getCursor() {
+    return progress.getState().cursor();
   }
 
   /** Returns whether this replica should start a pass if it leads. */
   boolean isPassDue() {
-    return isPassRequested || System.nanoTime() - nextPassNanos >= 0;
+    return isPassRequested || (System.nanoTime() - nextPassNanos >= 0 && !isPassPostponed());
+  }
+
+  private boolean isPassPostponed() {
+    long ageMillis = System.currentTimeMillis() - progress.getState().equalMillis();
+    return ageMillis >= 0
+        && ageMillis < host.settings().scrubPeriod().toMillis()
+        && store.getTableBytes() >= MIN_POSTPONED_TABLE_BYTES;
   }
 
   /**
@@ -142,6 +165,8 @@ final class ComparisonReplica implements AutoCloseable {
     isUnverifiedCopy = true;
     DurableFiles.replaceFile(copyMarker, new byte[0]);
     storeId = STORE_IDS.nextLong();
+    progress.setState(ComparisonProgress.State.INITIAL);
+    progress.saveState();
   }
 
   /** Needs the apply thread, and a store that holds exactly the entries before {@code entry}. */
@@ -153,12 +178,14 @@ final class ComparisonReplica implements AutoCloseable {
   }
 
   private void startHash(HashPage request, long hashedStoreId) {
+    progress.setState(new ComparisonProgress.State(request.cursor(), 0));
     PageHasher hasher = store.openHasher();
     try {
       hashExecutor.execute(() -> {
         try (hasher) {
           failure.tryRun(() -> reportPage(request, hashedStoreId, hasher));
         }
+        progress.saveState();
       });
     } catch (RejectedExecutionException queueFull) {
       hasher.close(); // The leader repeats the request.
@@ -186,6 +213,10 @@ final class ComparisonReplica implements AutoCloseable {
   private void applyResult(long index, PassResult result) throws IOException {
     host.meters().counter("tessera.raft.comparisons").increment();
     lacksMajority = result.lacksMajority();
+    progress.setState(
+        new ComparisonProgress.State(
+            null, result.hasDifference() ? 0 : System.currentTimeMillis()));
+    progress.saveState();
     if (!result.hasDifference()) {
       LOG.info("The replicas of group={} have equal rows", groupName);
       nextPassNanos = System.nanoTime() + host.settings().scrubPeriod().toNanos();

@@ -18,4 +18,5 @@ record HostResources(
     DiskHealth diskHealth,
     SnapshotTransfers snapshotTransfers,
     BooleanSupplier allowsComparison,
+    BooleanSupplier allowsCursors,
     MeterRegistry meters) {}

@@ -24,6 +24,7 @@ import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.WireVersions;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +61,7 @@ public final class JraftHost implements RaftHost, LogRecovery {
   private final ExecutorService snapshotReaders =
       Threads.createPool("raft-snapshot-read", SNAPSHOT_READER_THREADS, MAX_QUEUED_SNAPSHOT_READS);
   private volatile boolean allowsComparison;
+  private volatile IntSupplier wireVersion = () -> WireVersions.VERSION_3;
   private boolean closed;
 
   /**
@@ -90,6 +93,7 @@ public final class JraftHost implements RaftHost, LogRecovery {
             new DiskHealth(directory, settings.minFreeBytes(), meters),
             new SnapshotTransfers(scheduler),
             () -> allowsComparison,
+() -> wireVersion.getAsInt() >= WireVersions.VERSION_4,
             meters);
     identity.getVerification().recordStoredGroups(listGroups());
     identity.setPeerAddresses(this::getPeerAddresses);
@@ -262,6 +266,11 @@ public final class JraftHost implements RaftHost, LogRecovery {
   /** Returns whether the disk is persistently slow. Callable from any thread. */
   public boolean isDiskSlow() {
     return resources.diskHealth().isPersistentlySlow();
+  }
+
+  /** Sets the source of the cluster's wire version, which any thread may call. */
+  public void setWireVersion(IntSupplier supplier) {
+    wireVersion = supplier;
   }
 
   /** Sets whether leaders start comparisons of their replicas. Callable from any thread. */

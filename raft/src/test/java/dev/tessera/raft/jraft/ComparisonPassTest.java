@@ -67,6 +67,50 @@ class ComparisonPassTest {
     assertThat(pass.addPage(reports)).isEqualTo(new PassResult(List.of(7L, 1L, 2L), List.of()));
   }
 
+  @Test
+  void anotherLeaderContinuesAndOutvotesWithTheSameStores() {
+    pass.addPage(createReports("aaa", "m"));
+    ComparisonPass continued = new ComparisonPass(pass.getCursor());
+    assertThat(continued.getStartKey()).asString().isEqualTo("m");
+
+    continued.addPage(createReports("aab", "n"));
+    continued.addPage(createReports("aab", "n"));
+
+    assertThat(continued.getCursor()).isNull();
+    assertThat(continued.addPage(createReports("ccc", "")))
+        .isEqualTo(new PassResult(List.of(0L, 1L), List.of(2L)));
+  }
+
+  @Test
+  void continuesAfterAStoreIsReopenedWhileAllPagesAreEqual() {
+    ComparisonPass continued = createPassWithReopenedStore();
+
+    assertThat(continued.addPage(createReports("ccc", "")))
+        .isEqualTo(new PassResult(List.of(0L, 1L, 2L), List.of()));
+  }
+
+  @Test
+  void outvotesNoStoreAndVerifiesNoCopyWithThePagesOfOtherStores() {
+    ComparisonPass withDifference = createPassWithReopenedStore();
+    ComparisonPass withCopy = createPassWithReopenedStore();
+
+    withDifference.addPage(createReports("ccd", ""));
+
+    assertThat(withDifference.addPage(createReports("ccd", ""))).isNull();
+    assertThat(withDifference.getStartKey()).isEmpty();
+    assertThat(withCopy.addPage(createReports("ccC", ""))).isNull();
+    assertThat(withCopy.getStartKey()).isEmpty();
+  }
+
+  /** The pass has also changed its leader since the store was reopened. */
+  private static ComparisonPass createPassWithReopenedStore() {
+    ComparisonPass first =
+        new ComparisonPass(new ComparisonCursor("m".getBytes(UTF_8), List.of(7L, 1L, 2L)));
+    first.addPage(createReports("bbb", "n"));
+    assertThat(first.getStartKey()).asString().isEqualTo("n");
+    return new ComparisonPass(first.getCursor());
+  }
+
   /** Returns one report for each character of {@code hashes}, with its index as the store ID. */
   private static List<PageReport> createReports(String hashes, String endKey) {
     return IntStream.range(0, hashes.length())
