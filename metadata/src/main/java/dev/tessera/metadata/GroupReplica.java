@@ -2,6 +2,7 @@ package dev.tessera.metadata;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.disk.KeyValueStore;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.leader.GroupLeader;
 import dev.tessera.metadata.leader.epoch.HandoverBackoff;
@@ -257,6 +258,10 @@ public final class GroupReplica {
         .thenAcceptAsync(
             record -> sizeBytes = RangeRows.estimateSize(stateMachine.getStore(), record),
             node.readExecutor());
+  }
+
+  KeyValueStore getStore() {
+    return stateMachine.getStore();
   }
 
   GroupStatus getStatus() {

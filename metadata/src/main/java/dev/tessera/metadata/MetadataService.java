@@ -29,6 +29,9 @@ import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
+import dev.tessera.metadata.balance.RangeEstimator;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.metadata.UsageRpc;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
@@ -98,6 +101,7 @@ public final class MetadataService {
                 .thenCompose(response -> contents.attachBlobs(request.contentQueries(), response)));
     server.register(MetadataRpc.READ_LINEARIZABLE, this::readLinearizably);
     server.register(MetadataRpc.SCAN_RANGE, this::scanRange);
+    server.register(UsageRpc.ESTIMATE_USAGE, this::estimateUsage);
     new ReferenceService(node, this::getReplica).start(server);
     server.register(
         MetadataRpc.READ_CHANGE_LOG,
@@ -334,13 +338,24 @@ public final class MetadataService {
   private CompletableFuture<ScanPage> scanRange(ScanRequest request) {
     return getReplica(request.groupId())
         .scanSnapshot((view, state) -> {
-          if (!state.record().ownsRange(request.range())) {
-            throw new RpcException(
-                RpcException.Code.UNAVAILABLE,
-                "groupId=" + request.groupId() + " does not own range=" + request.range());
-          }
+          checkOwnership(request.groupId(), state.record(), request.range());
           return RangeRows.scanPage(view, request, state.minGeneration());
         });
+  }
+
+  private CompletableFuture<UsageRpc.RangeUsage> estimateUsage(UsageRpc.UsageRequest request) {
+    GroupReplica replica = getReplica(request.groupId());
+    return replica.scanSnapshot((view, state) -> {
+      checkOwnership(request.groupId(), state.record(), request.range());
+      return RangeEstimator.estimateUsage(replica.getStore(), view, request.range());
+    });
+  }
+
+  private static void checkOwnership(int groupId, EpochRecord record, KeyRange range) {
+    if (!record.ownsRange(range)) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE, "groupId=" + groupId + " does not own range=" + range);
+    }
   }
 
   private CompletableFuture<ValidateResponse> relayValidation(ValidateRequest request) {

@@ -11,6 +11,8 @@ import dev.tessera.command.Table;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.metadata.UsageRpc.RangeUsage;
+import dev.tessera.rpc.WireVersions;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -41,11 +43,11 @@ public final class BucketCommand {
     return Instant.ofEpochMilli(bucket.createdMillis()).truncatedTo(ChronoUnit.SECONDS).toString();
   }
 
-  @Command(name = "list", description = "List the buckets with their object counts and sizes.")
+  @Command(name = "list", description = "List the buckets with their object counts and sizes. A ~ marks an estimate.")
   static final class ListBuckets extends AdminCommand {
     @Option(
         names = "--no-count",
-        description = "Do not count objects, which reads the metadata of every one.")
+        description = "Do not count objects, which needs the metadata groups.")
     boolean skipsCount;
 
     @Override
@@ -53,15 +55,26 @@ public final class BucketCommand {
         throws InterruptedException {
       BucketScanner scanner = new BucketScanner(connection);
       Table table = new Table("BUCKET", "CREATED", "OBJECTS", "SIZE");
-      for (Bucket bucket : connection.admin().fetchState().join().listBuckets()) {
-        BucketScanner.Usage usage = skipsCount ? null : scanner.measureBucket(bucket);
+      ClusterState state = connection.admin().fetchState().join();
+      for (Bucket bucket : state.listBuckets()) {
+        RangeUsage usage = skipsCount ? null : readUsage(scanner, bucket, state);
+        String mark = usage == null || usage.isExact() ? "" : "~";
         table.addRow(
             bucket.name(),
             formatCreationTime(bucket),
-            usage == null ? null : usage.objectCount(),
-            usage == null ? null : Sizes.format(usage.objectBytes()));
+            usage == null ? null : mark + usage.objectCount(),
+            usage == null ? null : mark + Sizes.format(usage.objectBytes()));
       }
       table.print(output);
+    }
+
+    private static RangeUsage readUsage(BucketScanner scanner, Bucket bucket, ClusterState state)
+        throws InterruptedException {
+      if (state.map().allowsWireVersion(WireVersions.VERSION_4)) {
+        return scanner.estimateBucket(bucket);
+      }
+      BucketScanner.Usage usage = scanner.measureBucket(bucket);
+      return new RangeUsage(usage.objectCount(), usage.objectBytes(), /* isExact= */ true);
     }
   }
 

@@ -11,7 +11,12 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
 import dev.tessera.protocol.metadata.OwnedRange;
+import dev.tessera.protocol.metadata.UsageRpc;
+import dev.tessera.protocol.metadata.UsageRpc.RangeUsage;
+import dev.tessera.protocol.metadata.UsageRpc.UsageRequest;
+import dev.tessera.rpc.RpcMethod;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +35,7 @@ final class BucketScanner {
 
   record Usage(long objectCount, long objectBytes, Set<Integer> groupIds) {}
 
-  private record GroupPage(int groupId, ScanPage page) {}
+  private record GroupResponse<R>(int groupId, KeyRange range, R response) {}
 
   private final ClusterOptions.Connection connection;
   private List<GroupStatus> groups = List.of();
@@ -53,28 +58,42 @@ final class BucketScanner {
     Set<Integer> groupIds = new TreeSet<>();
     KeyRange remaining = KeyRange.ofBucket(bucket.id());
     while (!remaining.isEmpty()) {
-      GroupPage next = scanPageWithRetries(remaining, includeBlobs);
-      objectCount += next.page.objectCount();
-      objectBytes += next.page.objectBytes();
+      GroupResponse<ScanPage> next = callOwnerWithRetries(remaining, MetadataRpc.SCAN_RANGE, (groupId, range) -> new ScanRequest(groupId, range, includeBlobs, sequenceLimit, lastPartRow));
+      objectCount += next.response.objectCount();
+      objectBytes += next.response.objectBytes();
       groupIds.add(next.groupId);
-      sequenceLimit = next.page.sequenceLimit();
-      lastPartRow = next.page.lastPartRow();
-      remaining = new KeyRange(next.page.end(), remaining.end());
-      if (!visitor.test(next.page)) {
+      sequenceLimit = next.response.sequenceLimit();
+      lastPartRow = next.response.lastPartRow();
+      remaining = new KeyRange(next.response.end(), remaining.end());
+      if (!visitor.test(next.response)) {
         break;
       }
     }
     return new Usage(objectCount, objectBytes, groupIds);
   }
 
-  private GroupPage scanPageWithRetries(KeyRange remaining, boolean includeBlobs)
+  /** Like {@link #measureBucket}, but estimates large ranges. Needs wire version 4. */
+  RangeUsage estimateBucket(Bucket bucket) throws InterruptedException {
+    RangeUsage total = RangeUsage.EMPTY;
+    KeyRange remaining = KeyRange.ofBucket(bucket.id());
+    while (!remaining.isEmpty()) {
+      GroupResponse<RangeUsage> next =
+          callOwnerWithRetries(remaining, UsageRpc.ESTIMATE_USAGE, UsageRequest::new);
+      total = total.add(next.response);
+      remaining = new KeyRange(next.range.end(), remaining.end());
+    }
+    return total;
+  }
+
+  private <Q, R> GroupResponse<R> callOwnerWithRetries(
+      KeyRange remaining, RpcMethod<Q, R> method, BiFunction<Integer, KeyRange, Q> requestFactory)
       throws InterruptedException {
     for (int attempt = 1; ; attempt++) {
       if (groups.isEmpty()) {
         groups = connection.admin().getStatus().join().groups();
       }
       try {
-        return scanPage(remaining, includeBlobs).join();
+        return callOwner(remaining, method, requestFactory).join();
       } catch (CompletionException failure) {
         if (attempt == MAX_ATTEMPTS_PER_PAGE) {
           throw new CommandException("Cannot scan the objects: " + Failures.describe(failure));
@@ -85,25 +104,21 @@ final class BucketScanner {
     }
   }
 
-  private CompletableFuture<GroupPage> scanPage(KeyRange remaining, boolean includeBlobs) {
+  /** Asks the leader of the first key of {@code remaining} about its part of that range. */
+  private <Q, R> CompletableFuture<GroupResponse<R>> callOwner(
+      KeyRange remaining, RpcMethod<Q, R> method, BiFunction<Integer, KeyRange, Q> requestFactory) {
     for (GroupStatus group : groups) {
       for (OwnedRange owned : group.record().ranges()) {
         if (owned.range().contains(remaining.start())) {
-          ScanRequest request =
-              new ScanRequest(
-                  group.groupId(),
-                  owned.range().intersect(remaining),
-                  includeBlobs,
-                  sequenceLimit,
-                  lastPartRow);
+          KeyRange range = owned.range().intersect(remaining);
           return connection
               .loop()
               .call(
                   group.record().leader().address(),
-                  MetadataRpc.SCAN_RANGE,
-                  request,
+                  method,
+                  requestFactory.apply(group.groupId(), range),
                   PAGE_TIMEOUT_MILLIS)
-              .thenApply(page -> new GroupPage(group.groupId(), page));
+              .thenApply(response -> new GroupResponse<>(group.groupId(), range, response));
         }
       }
     }

@@ -43,15 +43,20 @@ final class SizeSplit {
         .toList();
   }
 
-  /** Returns a position that has about {@code tailBytes} of {@code range} after it. */
-  private static ObjectKey findBoundary(
-      KeyValueStore store, KeyRange range, long tailBytes, long roundingBytes) {
+  /** Returns the last {@code tailBytes} of {@code range}, and up to {@code roundingBytes} more. */
+  static KeyRange findTail(KeyValueStore store, KeyRange range, long tailBytes, long roundingBytes) {
+    return bisectRange(store, range, tailBytes, roundingBytes, Integer.MAX_VALUE);
+  }
+
+  /** Within {@code roundingBytes}, the last {@code optionalBitCount} bits are not searched. */
+  private static KeyRange bisectRange(
+      KeyValueStore store, KeyRange range, long tailBytes, long roundingBytes, int optionalBitCount) {
     BigInteger low = toNumber(range.start());
     BigInteger high = toNumber(range.end());
     long lowBytes = RangeRows.estimateSize(store, range);
     long highBytes = 0;
     while (high.subtract(low).bitLength()
-        > (lowBytes - highBytes > roundingBytes ? 1 : OPTIONAL_BIT_COUNT)) {
+        > (lowBytes - highBytes > roundingBytes ? 1 : optionalBitCount)) {
       BigInteger middle = low.add(high).shiftRight(1);
       long middleBytes =
           RangeRows.estimateSize(store, new KeyRange(toPosition(middle), range.end()));
@@ -63,11 +68,18 @@ final class SizeSplit {
         highBytes = middleBytes;
       }
     }
+    return range.intersect(new KeyRange(toPosition(low), range.end()));
+  }
+
+  /** Returns a position that has about {@code tailBytes} of {@code range} after it. */
+  private static ObjectKey findBoundary(
+      KeyValueStore store, KeyRange range, long tailBytes, long roundingBytes) {
+    KeyRange tail = bisectRange(store, range, tailBytes, roundingBytes, OPTIONAL_BIT_COUNT);
     ObjectKey firstKey;
     try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
       firstKey =
           RangeRows.findFirstKey(
-              snapshot, range.intersect(new KeyRange(toPosition(low), range.end())));
+              snapshot, tail);
     }
     if (firstKey == null) {
       return range.end();
