@@ -2,6 +2,7 @@ package dev.tessera.metadata;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.metadata.balance.RangeEstimator;
 import dev.tessera.metadata.leader.GroupLeader;
 import dev.tessera.metadata.leader.epoch.EpochChange;
 import dev.tessera.metadata.leader.move.MoveRpc;
@@ -10,6 +11,7 @@ import dev.tessera.metadata.leader.term.ReplicaRpc;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeRows;
 import dev.tessera.metadata.state.query.QueryEvaluator;
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.blob.LocalBlobs;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
@@ -25,13 +27,12 @@ import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.metadata.UsageRpc;
 import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.task.TaskStatus;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
-import dev.tessera.metadata.balance.RangeEstimator;
-import dev.tessera.protocol.KeyRange;
-import dev.tessera.protocol.metadata.UsageRpc;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
@@ -221,6 +222,17 @@ public final class MetadataService {
   /** Callable from any thread. */
   public List<GroupStatus> describeGroups() {
     return replicas.values().stream().map(GroupReplica::getStatus).toList();
+  }
+
+  /** Returns the background tasks of the groups that this node leads. Callable from any thread. */
+  public CompletableFuture<List<TaskStatus>> describeTasks() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            replicas.values().stream()
+                .filter(GroupReplica::isLeading)
+                .flatMap(replica -> replica.getLeader().describeTasks().stream())
+                .toList(),
+        node.scheduler());
   }
 
   Map<Integer, GroupReplica> getReplicas() {

@@ -49,8 +49,7 @@ record ReferenceService(NodeContext node, IntFunction<GroupReplica> replicaLooku
       int groupId, Function<ReferenceQueries, ReferenceQueries.Lookup> query) {
     GroupReplica replica = replicaLookup.apply(groupId);
     return replica
-        .scanSnapshot(
-            (view, state) -> query.apply(new ReferenceQueries(view, state)))
+        .scanSnapshot((view, state) -> query.apply(new ReferenceQueries(view, state)))
         .thenApply(lookup -> {
           if (!lookup.staleBlobs().isEmpty()) {
             node.scheduler().execute(() -> pruneRows(replica, lookup.staleBlobs()));

@@ -66,7 +66,8 @@ final class OrphanSweep {
       spans = BlobSpan.startAllAt(spans, chunk.next());
     }
     BlobRef auditStart = index.readAuditCursor().getBlob(0, 0);
-    BlobRef next = compareChunk(BlobSpan.startAllAt(sweptSpans, auditStart), /* isAudit= */ true).next();
+    BlobRef next =
+        compareChunk(BlobSpan.startAllAt(sweptSpans, auditStart), /* isAudit= */ true).next();
     index.setAuditCursor(next == null ? BatchKey.MIN : BatchKey.of(next));
   }
 
@@ -86,7 +87,8 @@ final class OrphanSweep {
    * Resolves the blobs of the first chunk of {@code spans} that only one side has. An audit also
    * finds the orphans that have a stale back reference.
    */
-  private IndexChunk compareChunk(List<BlobSpan> spans, boolean isAudit) throws InterruptedException {
+  private IndexChunk compareChunk(List<BlobSpan> spans, boolean isAudit)
+      throws InterruptedException {
     IndexChunk chunk = IndexChunk.read(index, spans, source.getMaxBlobCount());
     List<BlobRef> differingBlobs = new ArrayList<>();
     ReferenceSource.Visitor visitor =

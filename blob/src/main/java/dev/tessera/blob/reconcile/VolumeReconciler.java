@@ -108,11 +108,18 @@ public final class VolumeReconciler {
 
   /** Each kind of work is a task, so that none waits for a group that only another one needs. */
   public void start(BackgroundScheduler scheduler, long orphanIntervalMillis) {
-    scheduler.scheduleTask("conflicts", 0, POLL_MILLIS, paceSteps(0, this::resolveConflicts));
-    scheduler.scheduleTask(
-        "references", 0, POLL_MILLIS, paceSteps(MIN_CHECK_PAUSE_MILLIS, this::checkVolumes));
-    scheduler.scheduleTask(
-        "lost", 0, POLL_MILLIS, paceSteps(MIN_CHECK_PAUSE_MILLIS, this::checkLostBlobs));
+    scheduler
+        .scheduleTask("conflicts", 0, POLL_MILLIS, paceSteps(0, this::resolveConflicts))
+        .reportBacklog("batches", repair.getConflicts()::countBatches);
+    scheduler
+        .scheduleTask(
+            "references", 0, POLL_MILLIS, paceSteps(MIN_CHECK_PAUSE_MILLIS, this::checkVolumes))
+        .reportBacklog("volumes", () -> collectDueVolumeIds().size());
+    scheduler
+        .scheduleTask(
+            "lost", 0, POLL_MILLIS, paceSteps(MIN_CHECK_PAUSE_MILLIS, this::checkLostBlobs))
+        .reportBacklog(
+            "blobs", () -> store.getCorruptRecords().countLost() + danglingReferences.countLost());
     scheduler.scheduleTask("sweep", orphanIntervalMillis, orphanIntervalMillis, this::sweepOrphans);
   }
 
@@ -156,8 +163,7 @@ public final class VolumeReconciler {
     ClusterMap map = peers.getMap();
     checks.updateStates(map, listVolumes(map), repair.getSegmentFaultCount());
     checks.saveProgress(danglingReferences.countLost() > 0);
-    Set<Integer> dueIds = checks.collectDueVolumeIds();
-    dueIds.addAll(repair.collectUncheckedVolumeIds());
+    Set<Integer> dueIds = collectDueVolumeIds();
     dueIds.retainAll(repair.collectSyncedVolumeIds());
     if (dueIds.isEmpty()) {
       return true;
@@ -183,6 +189,12 @@ public final class VolumeReconciler {
       isFinished &= checkedIds.size() == slice.size();
     }
     return isFinished;
+  }
+
+  private Set<Integer> collectDueVolumeIds() {
+    Set<Integer> dueIds = checks.collectDueVolumeIds();
+    dueIds.addAll(repair.collectUncheckedVolumeIds());
+    return dueIds;
   }
 
   /** Removes those of {@code volumeIds} that need another check. */

@@ -56,6 +56,10 @@ final class BlobCopier {
     byteCounter = metrics.counter("tessera.blob.repaired.bytes");
   }
 
+  Throttle getThrottle() {
+    return throttle;
+  }
+
   long getCopiedBytes() {
     return (long) byteCounter.count();
   }

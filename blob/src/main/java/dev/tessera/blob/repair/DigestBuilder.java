@@ -16,11 +16,19 @@ final class DigestBuilder implements BackgroundScheduler.Task {
   /** Bounds how long a page holds the index's lock, to about 2 ms. */
   private static final int ROWS_PER_PAGE = 2048;
 
+  private final BlobIndex index;
   private final IndexDigests digests;
   private BatchKey auditPosition = BatchKey.MIN;
 
   DigestBuilder(BlobIndex index) {
+    this.index = index;
     digests = index.getDigests();
+  }
+
+  /** Thread-safe. */
+  long countUnbuiltVolumes() {
+    int volumeId = digests.getCoveredEnd().volumeId();
+    return index.listVolumes().stream().filter(volume -> volume.id() >= volumeId).count();
   }
 
   @Override

@@ -99,20 +99,37 @@ public final class RepairService {
         });
 
     scheduler.scheduleTask("membership", 0, POLL_MILLIS, follower::followMap);
-    scheduler.scheduleTask("handover", 0, POLL_MILLIS, () -> handover.handOverVolumes(sweeper));
+    scheduler
+        .scheduleTask("handover", 0, POLL_MILLIS, () -> handover.handOverVolumes(sweeper))
+        .reportBacklog(
+            "volumes",
+            () ->
+                store.getIndex().listVolumes().stream()
+                    .filter(volume -> volume.removed() && volume.blobCount() > 0)
+                    .count());
     scheduler.scheduleTask(
         "notify",
         POLL_MILLIS,
         NOTIFY_INTERVAL_MILLIS,
         () -> missedWrites.notifyPeers(schedule.collectPeers()));
-    for (int index = 0; index < SYNC_THREAD_COUNT; index++) {
+    scheduler
+        .scheduleTask("sync-0", 0, POLL_MILLIS, this::runDuePasses)
+        .reportBacklog("comparisons", schedule::getPassCount);
+    for (int index = 1; index < SYNC_THREAD_COUNT; index++) {
       scheduler.scheduleTask("sync-" + index, 0, POLL_MILLIS, this::runDuePasses);
     }
-    scheduler.scheduleTask(
-        "digests", 0, DigestBuilder.PAUSE_MILLIS, new DigestBuilder(store.getIndex()));
-    scheduler.scheduleTask("check", 0, SEGMENT_CHECK_INTERVAL_MILLIS, checker::checkSegments);
-    scheduler.scheduleTask(
-        "repair", REPAIR_INTERVAL_MILLIS, REPAIR_INTERVAL_MILLIS, repairer::repairBlobs);
+    DigestBuilder digests = new DigestBuilder(store.getIndex());
+    scheduler
+        .scheduleTask("digests", 0, DigestBuilder.PAUSE_MILLIS, digests)
+        .reportBacklog("volumes", digests::countUnbuiltVolumes);
+    scheduler
+        .scheduleTask("check", 0, SEGMENT_CHECK_INTERVAL_MILLIS, checker::checkSegments)
+        .reportBacklog("segments", checker::getUnverifiedCount);
+    scheduler
+        .scheduleTask(
+            "repair", REPAIR_INTERVAL_MILLIS, REPAIR_INTERVAL_MILLIS, repairer::repairBlobs)
+        .reportBacklog("blobs", store.getCorruptRecords()::countCorrupt)
+        .exposeThrottle(copier.getThrottle());
   }
 
   private void runDuePasses() throws InterruptedException {

@@ -65,6 +65,10 @@ public final class TombstoneConflicts {
     return blobs;
   }
 
+  public synchronized int countBatches() {
+    return slotsByBatch.size();
+  }
+
   private synchronized Map.@Nullable Entry<BatchKey, Long> removeFirst() {
     return slotsByBatch.pollFirstEntry();
   }

@@ -43,7 +43,9 @@ public final class BucketCommand {
     return Instant.ofEpochMilli(bucket.createdMillis()).truncatedTo(ChronoUnit.SECONDS).toString();
   }
 
-  @Command(name = "list", description = "List the buckets with their object counts and sizes. A ~ marks an estimate.")
+  @Command(
+      name = "list",
+      description = "List the buckets with their object counts and sizes. A ~ marks an estimate.")
   static final class ListBuckets extends AdminCommand {
     @Option(
         names = "--no-count",

@@ -16,11 +16,11 @@ import dev.tessera.protocol.metadata.UsageRpc.RangeUsage;
 import dev.tessera.protocol.metadata.UsageRpc.UsageRequest;
 import dev.tessera.rpc.RpcMethod;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,12 @@ final class BucketScanner {
     Set<Integer> groupIds = new TreeSet<>();
     KeyRange remaining = KeyRange.ofBucket(bucket.id());
     while (!remaining.isEmpty()) {
-      GroupResponse<ScanPage> next = callOwnerWithRetries(remaining, MetadataRpc.SCAN_RANGE, (groupId, range) -> new ScanRequest(groupId, range, includeBlobs, sequenceLimit, lastPartRow));
+      GroupResponse<ScanPage> next =
+          callOwnerWithRetries(
+              remaining,
+              MetadataRpc.SCAN_RANGE,
+              (groupId, range) ->
+                  new ScanRequest(groupId, range, includeBlobs, sequenceLimit, lastPartRow));
       objectCount += next.response.objectCount();
       objectBytes += next.response.objectBytes();
       groupIds.add(next.groupId);

@@ -4,9 +4,9 @@ import dev.tessera.disk.KeyValueStore;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.state.RangeRows;
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanPage;
 import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
-import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.UsageRpc.RangeUsage;
 
 /**

@@ -44,13 +44,18 @@ final class SizeSplit {
   }
 
   /** Returns the last {@code tailBytes} of {@code range}, and up to {@code roundingBytes} more. */
-  static KeyRange findTail(KeyValueStore store, KeyRange range, long tailBytes, long roundingBytes) {
+  static KeyRange findTail(
+      KeyValueStore store, KeyRange range, long tailBytes, long roundingBytes) {
     return bisectRange(store, range, tailBytes, roundingBytes, Integer.MAX_VALUE);
   }
 
   /** Within {@code roundingBytes}, the last {@code optionalBitCount} bits are not searched. */
   private static KeyRange bisectRange(
-      KeyValueStore store, KeyRange range, long tailBytes, long roundingBytes, int optionalBitCount) {
+      KeyValueStore store,
+      KeyRange range,
+      long tailBytes,
+      long roundingBytes,
+      int optionalBitCount) {
     BigInteger low = toNumber(range.start());
     BigInteger high = toNumber(range.end());
     long lowBytes = RangeRows.estimateSize(store, range);
@@ -77,9 +82,7 @@ final class SizeSplit {
     KeyRange tail = bisectRange(store, range, tailBytes, roundingBytes, OPTIONAL_BIT_COUNT);
     ObjectKey firstKey;
     try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
-      firstKey =
-          RangeRows.findFirstKey(
-              snapshot, tail);
+      firstKey = RangeRows.findFirstKey(snapshot, tail);
     }
     if (firstKey == null) {
       return range.end();

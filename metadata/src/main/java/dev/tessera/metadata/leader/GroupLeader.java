@@ -35,6 +35,7 @@ import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.protocol.task.TaskStatus;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcException;
 import java.util.ArrayList;
@@ -61,6 +62,7 @@ public final class GroupLeader {
   private final WriteFence fence;
   private final EpochSupervisor epochs;
   private final RangeMover mover;
+  private final VersionExpiry versionExpiry;
   private final List<CompletableFuture<?>> pendingMoves = new ArrayList<>();
   private final ReplicaReconciler replicas;
   private final LoadMeter load;
@@ -72,6 +74,7 @@ public final class GroupLeader {
     recentWrites.startTerm(term.getTerm());
     this.fence = new WriteFence(recentWrites, term.getNode().self().id(), clockId);
     this.term = term;
+    this.versionExpiry = new VersionExpiry(term, this::writeMutations);
     this.epochs = new EpochSupervisor(term, new Events());
     this.mover = new RangeMover(term, epochs, recentWrites);
     this.replicas = new ReplicaReconciler(term, epochs, handovers);
@@ -99,7 +102,7 @@ public final class GroupLeader {
         UPLOAD_EXPIRY_PERIOD_MILLIS,
         "The upload expiry",
         new UploadExpiry(term, this::writeMutations)::expireUploads);
-    new VersionExpiry(term, this::writeMutations).start();
+    versionExpiry.start();
     new CallExpiry(term).start(FIRST_EXPIRY_DELAY_MILLIS);
     term.repeatTask(LOAD_WINDOW_MILLIS, "The move planning", balancer::planMoves);
     term.repeatTask(
@@ -109,6 +112,10 @@ public final class GroupLeader {
           load.closeWindow(term.getMillis());
           return completedFuture(Empty.INSTANCE);
         });
+  }
+
+  public List<TaskStatus> describeTasks() {
+    return List.of(versionExpiry.getStatus());
   }
 
   public void stop() {

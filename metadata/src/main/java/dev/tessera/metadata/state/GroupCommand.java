@@ -170,6 +170,10 @@ public sealed interface GroupCommand {
   @Tag(26)
   record PruneReferences(List<BlobRef> blobs, long releaseCount) implements GroupCommand {}
 
+  /** Stores or removes rows of {@link LifecycleCursors}. Needs wire version 4. */
+  @Tag(60)
+  record SaveLifecycleCursors(List<LifecycleCursors.Change> changes) implements GroupCommand {}
+
   /** Rejects new references to blobs below {@code minGeneration}. */
   @Tag(6)
   record RaiseGeneration(int minGeneration) implements GroupCommand {}

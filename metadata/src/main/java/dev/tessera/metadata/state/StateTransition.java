@@ -96,6 +96,7 @@ final class StateTransition {
           references = BackReferences.buildPage(initialState, view, changes);
       case GroupCommand.PruneReferences prune ->
           references = BackReferences.pruneRows(prune, initialState, view, changes);
+      case GroupCommand.SaveLifecycleCursors save -> LifecycleCursors.saveRows(save, changes);
       case GroupCommand.RaiseGeneration raise ->
           minGeneration = Math.max(minGeneration, raise.minGeneration());
       case GroupCommand.StartMove start -> accepted = startMove(start, index);

@@ -31,7 +31,8 @@ public final class ReferenceRpc {
    *
    * @param omitsStaleRows whether each row is checked against the rows of its key, as in a lookup
    */
-  public record ListRequest(int groupId, List<BlobSpan> spans, int maxRowCount, boolean omitsStaleRows) {}
+  public record ListRequest(
+      int groupId, List<BlobSpan> spans, int maxRowCount, boolean omitsStaleRows) {}
 
   /** Asks about {@code blobs}, which are in {@link BlobRef#NAME_ORDER}. */
   public record FindRequest(int groupId, List<BlobRef> blobs) {}

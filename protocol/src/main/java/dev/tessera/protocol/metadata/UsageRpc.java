@@ -19,7 +19,9 @@ public final class UsageRpc {
 
     public RangeUsage add(RangeUsage other) {
       return new RangeUsage(
-          objectCount + other.objectCount, objectBytes + other.objectBytes, isExact && other.isExact);
+          objectCount + other.objectCount,
+          objectBytes + other.objectBytes,
+          isExact && other.isExact);
     }
   }
 }

@@ -24,7 +24,12 @@ sealed interface ComparisonEntry {
    * @param cursor from wire version 4, where another leader may continue the pass
    */
   @Tag(1)
-  record HashPage(long requestId, NodeRef leader, byte[] startKey, int maxBytes, @Nullable ComparisonCursor cursor)
+  record HashPage(
+      long requestId,
+      NodeRef leader,
+      byte[] startKey,
+      int maxBytes,
+      @Nullable ComparisonCursor cursor)
       implements ComparisonEntry {}
 
   /**

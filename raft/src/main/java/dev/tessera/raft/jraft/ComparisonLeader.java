@@ -96,7 +96,13 @@ final class ComparisonLeader {
     if (voters.stream().allMatch(voter -> voter.equals(self) || membership.isResponsive(voter))) {
       request =
           new Request(ThreadLocalRandom.current().nextLong(), System.nanoTime(), new HashMap<>());
-      appendEntry(new HashPage(request.id(), self, pass.getStartKey(), PAGE_BYTES, replica.allowsCursors() ? pass.getCursor() : null));
+      appendEntry(
+          new HashPage(
+              request.id(),
+              self,
+              pass.getStartKey(),
+              PAGE_BYTES,
+              replica.allowsCursors() ? pass.getCursor() : null));
     }
   }
 

@@ -59,7 +59,9 @@ final class ComparisonProgress {
     state = newState;
   }
 
-  /** Writes the file, unless only the cursor's position has changed and the last write is recent. */
+  /**
+   * Writes the file, unless only the cursor's position has changed and the last write is recent.
+   */
   synchronized void saveState() {
     State current = state;
     boolean isRecent =

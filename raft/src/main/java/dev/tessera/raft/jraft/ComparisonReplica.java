@@ -11,6 +11,7 @@ import dev.tessera.raft.jraft.storage.ReplicaDisk;
 import dev.tessera.raft.jraft.storage.ReplicaFailure;
 import dev.tessera.raft.jraft.support.Threads;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,6 +91,16 @@ final class ComparisonReplica implements AutoCloseable {
   /** Returns where a new leader continues the pass of an earlier one, or null. */
   @Nullable ComparisonCursor getCursor() {
     return progress.getState().cursor();
+  }
+
+  /** Returns the stored bytes after the cursor, or 0 without a cursor or a store. Blocks. */
+  long estimateRemainingBytes() {
+    ComparisonCursor cursor = getCursor();
+    try {
+      return cursor == null ? 0 : store.estimateSize(cursor.startKey(), new byte[] {(byte) 0xff});
+    } catch (RpcException _) {
+      return 0;
+    }
   }
 
   /** Returns whether this replica should start a pass if it leads. */

@@ -31,6 +31,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -93,7 +94,7 @@ public final class JraftHost implements RaftHost, LogRecovery {
             new DiskHealth(directory, settings.minFreeBytes(), meters),
             new SnapshotTransfers(scheduler),
             () -> allowsComparison,
-() -> wireVersion.getAsInt() >= WireVersions.VERSION_4,
+            () -> wireVersion.getAsInt() >= WireVersions.VERSION_4,
             meters);
     identity.getVerification().recordStoredGroups(listGroups());
     identity.setPeerAddresses(this::getPeerAddresses);
@@ -285,6 +286,18 @@ public final class JraftHost implements RaftHost, LogRecovery {
   public boolean hasDivergedReplica() {
     return replicas.values().stream()
         .anyMatch(replica -> !replica.isClosed() && replica.hasDiverged());
+  }
+
+  /** Returns what remains of each comparison that has a cursor, by group name. Blocks. */
+  public Map<String, Long> estimateUncomparedBytes() {
+    Map<String, Long> bytesByGroupName = new HashMap<>();
+    replicas.forEach((groupName, replica) -> {
+      long byteCount = replica.isClosed() ? 0 : replica.estimateUncomparedBytes();
+      if (byteCount > 0) {
+        bytesByGroupName.put(groupName, byteCount);
+      }
+    });
+    return bytesByGroupName;
   }
 
   /** Returns the replicas that are open now. Callable from any thread. */

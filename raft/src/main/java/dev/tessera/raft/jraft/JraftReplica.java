@@ -303,6 +303,11 @@ final class JraftReplica<R> implements RaftReplica<R> {
     return comparison.lacksMajority();
   }
 
+  /** See {@link ComparisonReplica#estimateRemainingBytes}. */
+  long estimateUncomparedBytes() {
+    return comparison.estimateRemainingBytes();
+  }
+
   /** See {@link ComparisonReplica#hasReportedCopy}. */
   boolean hasReportedCopy() {
     return comparison.hasReportedCopy();

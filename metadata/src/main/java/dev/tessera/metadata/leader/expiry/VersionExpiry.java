@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.leader.term.LeaderTerm;
+import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
+import dev.tessera.metadata.state.LifecycleCursors;
 import dev.tessera.metadata.state.row.BucketFence;
 import dev.tessera.metadata.state.row.VersionCursor;
 import dev.tessera.protocol.KeyRange;
@@ -17,24 +19,22 @@ import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.protocol.object.VersionInfo;
+import dev.tessera.protocol.task.TaskStatus;
 import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.WireVersions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies lifecycle rules to the versions in a group's ranges, one bounded page at a time. A bucket
- * is scanned once an hour, and after each change of its settings. Only the bucket of the current
- * page has its rules in memory.
+ * Applies lifecycle rules to the versions in a group's ranges, one bounded page at a time. Only the
+ * bucket of the current page has its rules in memory.
  */
 public final class VersionExpiry {
   /** With the limits of a page, at most 20,000 versions are read and 2,000 expired per second. */
@@ -47,13 +47,12 @@ public final class VersionExpiry {
   /** Bounds the rows that the state machine reads for {@link Mutation.ExpireVersion#newerIds}. */
   private static final int MAX_PAGE_NEWER_ID_COUNT = 1_000;
 
-  private static final long SCAN_PERIOD_MILLIS = ExpiryRules.DAY_MILLIS / 24;
-
   /** Below the shortest age in a rule, so an object that replaces an expired one never passes. */
   private static final long TIME_TOLERANCE_MILLIS = ExpiryRules.DAY_MILLIS / 2;
 
-  /** The settings that a scan used, and its start on the scheduler's clock. */
-  private record LastScan(long revision, long startMillis) {}
+  /** The buckets with rules and the stored cursors, from one snapshot. */
+  private record Buckets(
+      Map<Long, Long> revisionsById, Map<Long, LifecycleCursors.Cursor> cursorsById) {}
 
   /**
    * What remains of a range.
@@ -109,8 +108,8 @@ public final class VersionExpiry {
 
   private final LeaderTerm term;
   private final Function<List<Mutation>, CompletableFuture<List<MutationStatus>>> writer;
-  private final Map<Long, LastScan> lastScans = new HashMap<>();
-  private final SequencedMap<Long, BucketScan> scans = new LinkedHashMap<>();
+  private final LifecycleSchedule schedule = new LifecycleSchedule();
+  private long pageCount;
 
   public VersionExpiry(
       LeaderTerm term, Function<List<Mutation>, CompletableFuture<List<MutationStatus>>> writer) {
@@ -119,46 +118,57 @@ public final class VersionExpiry {
   }
 
   public void start() {
-    term.repeatTask(Math.min(5_000, SCAN_PERIOD_MILLIS), "The lifecycle planning", this::planScans);
+    term.repeatTask(
+        Math.min(5_000, LifecycleSchedule.SCAN_PERIOD_MILLIS),
+        "The lifecycle planning",
+        this::planScans);
     term.repeatTask(STEP_DELAY_MILLIS, "The lifecycle scan", this::runStep);
   }
 
+  public TaskStatus getStatus() {
+    return new TaskStatus(
+        "lifecycle-" + term.getGroupId(),
+        0,
+        pageCount,
+        0,
+        "",
+        new TaskStatus.Backlog(schedule.countScans(), "buckets"),
+        0);
+  }
+
   private CompletableFuture<?> planScans() {
-    return term.readSnapshot(BucketFence::readRuleRevisions)
-        .thenAccept(revisionsById -> {
-          scans.keySet().retainAll(revisionsById.keySet());
-          lastScans.keySet().retainAll(revisionsById.keySet());
-          revisionsById.forEach(this::addScanIfDue);
+    return term.readSnapshot(view ->
+            new Buckets(BucketFence.readRuleRevisions(view), LifecycleCursors.readCursors(view)))
+        .thenCompose(buckets -> {
+          if (!term.getWallClock().isAgreed()) {
+            return completedFuture(Empty.INSTANCE);
+          }
+          schedule.planScans(
+              buckets.revisionsById(),
+              buckets.cursorsById(),
+              term.getWallClock().getMinMillis(),
+              term.getMillis());
+          return saveCursors(schedule.listChanges(buckets.cursorsById()));
         });
   }
 
-  /** A scan of changed rules precedes the hourly scans, of which there may be thousands. */
-  private void addScanIfDue(long bucketId, long revision) {
-    if (!term.getWallClock().isAgreed()) {
-      return;
-    }
-    long nowMillis = term.getWallClock().getMinMillis();
-    LastScan last = lastScans.get(bucketId);
-    BucketScan scan = BucketScan.startScan(bucketId, revision, nowMillis);
-    if (last == null || last.revision() != revision) {
-      scans.putFirst(bucketId, scan);
-    } else if (!scans.containsKey(bucketId)
-        && term.getMillis() - last.startMillis() >= SCAN_PERIOD_MILLIS) {
-      scans.putLast(bucketId, scan);
-    } else {
-      return;
-    }
-    lastScans.put(bucketId, new LastScan(revision, term.getMillis()));
+  private CompletableFuture<Empty> saveCursors(List<LifecycleCursors.Change> changes) {
+    return changes.isEmpty()
+            || !term.getNode().clusterMap().get().allowsWireVersion(WireVersions.VERSION_4)
+            || term.isRestarting()
+            || term.getLog().isDiskExhausted()
+        ? completedFuture(Empty.INSTANCE)
+        : term.propose(new GroupCommand.SaveLifecycleCursors(changes))
+            .thenApply(_ -> Empty.INSTANCE);
   }
 
-  /** Buckets take turns, so a large one delays no other. A failed page is repeated. */
+  /** A failed page is repeated. */
   private CompletableFuture<?> runStep() {
+    BucketScan scan = schedule.getNextScan();
     // The delete marker of an expiry gets the time of its batch, and starts a period.
-    if (scans.isEmpty() || !term.getWallClock().isAgreed()) {
+    if (scan == null || !term.getWallClock().isAgreed()) {
       return completedFuture(Empty.INSTANCE);
     }
-    BucketScan scan = scans.firstEntry().getValue();
-    long bucketId = scan.position().getBucketId();
     return term.scanSnapshot(view -> readBucketPage(view, scan))
         .thenCompose(page ->
             writer
@@ -168,9 +178,8 @@ public final class VersionExpiry {
                       .metrics()
                       .counter("tessera.lifecycle.expirations")
                       .increment(Collections.frequency(statuses, MutationStatus.OK));
-                  if (scans.remove(bucketId, scan) && page.rest() != null) {
-                    scans.putLast(bucketId, page.rest());
-                  }
+                  schedule.finishPage(scan, page.rest());
+                  pageCount++;
                 }));
   }
 

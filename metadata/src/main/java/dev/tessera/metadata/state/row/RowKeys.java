@@ -30,6 +30,7 @@ public final class RowKeys {
 
   public static final byte BUCKET_FENCES = 'B';
   public static final byte CHANGE_LOG = 'C';
+  public static final byte LIFECYCLE_CURSORS = 'F';
   public static final byte GARBAGE = 'G';
   public static final byte DELETION_BACKLOG = 'N';
   public static final byte BACK_REFERENCES = 'R';
