@@ -82,6 +82,7 @@
               <includes>
                 <include>**/VirtualScheduler*</include>
                 <include>**/ExpectedFailure*</include>
+                <include>**/Mutations*</include>
               </includes>
             </configuration>
           </execution>

@@ -101,6 +101,7 @@ public final class BlobService implements AutoCloseable {
     BlobStore store =
         new BlobStore(
             indexDirectory, files, settings.segmentBytes(), settings.maxDiskBytes(), metrics);
+    store.setWireVersion(() -> peers.getMap().wireVersion());
     BlobService service = new BlobService(peers, store, bucketLister, settings, metrics);
     service.serveGateways(server);
     service.repair.start(server, service.scheduler, service.reconciler::deleteGarbage);
@@ -203,7 +204,13 @@ public final class BlobService implements AutoCloseable {
     scheduler.scheduleTask(
         "index", 0, MAINTENANCE_INTERVAL_MILLIS, store.getIndex()::indexQueuedCommits);
     scheduler.scheduleTask("damage", 0, MAINTENANCE_INTERVAL_MILLIS, store.getIndex()::checkIntact);
-    Compactor compactor = new Compactor(store, peers::getMillis, settings.graceMillis(), metrics);
+    Compactor compactor =
+        new Compactor(
+            store,
+            peers::getMillis,
+            settings.graceMillis(),
+            settings.scrubBytesPerSecond(),
+            metrics);
     scheduler.scheduleTask(
         "compact",
         0,

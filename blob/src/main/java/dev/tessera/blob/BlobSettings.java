@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param maxDiskBytes the size of the segment files above which new blobs are rejected
  * @param segmentBytes the length at which a segment is sealed
  * @param repairBytesPerSecond the rate at which this node copies blobs from other replicas
+ * @param scrubBytesPerSecond the rate of the scrubber, and that of rewrites for the layout
  * @param scrubIntervalMillis the pause between two passes of the scrubber
  * @param orphanIntervalMillis the shortest pause between two rounds of orphan collection
  * @param graceMillis how long collection waits for the leases of transfers in progress

@@ -26,6 +26,15 @@ final class BlobOptions {
   long repairBytesPerSecond = BlobSettings.DEFAULTS.repairBytesPerSecond();
 
   @Option(
+      names = "--scrub-rate",
+      paramLabel = "SIZE",
+      converter = Converters.Size.class,
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Bytes per second at which each disk's blobs are verified, and sorted by volume. Default: 32MiB.")
+  long scrubBytesPerSecond = BlobSettings.DEFAULTS.scrubBytesPerSecond();
+
+  @Option(
       names = "--scrub-interval",
       paramLabel = "DURATION",
       converter = Converters.Period.class,
@@ -48,7 +57,7 @@ final class BlobOptions {
         Objects.requireNonNullElse(maxBlobBytes, defaults.maxDiskBytes()),
         defaults.segmentBytes(),
         repairBytesPerSecond,
-        defaults.scrubBytesPerSecond(),
+        scrubBytesPerSecond,
         scrubInterval.toMillis(),
         orphanInterval.toMillis(),
         defaults.graceMillis());

@@ -69,9 +69,22 @@ public final class BlobIndex implements AutoCloseable {
     }
   }
 
-  /** The durable records that extended a segment from {@code startOffset} to {@code endOffset}. */
+  /**
+   * The durable records that extended a segment from {@code startOffset} to {@code endOffset}. The
+   * last two components are those of the {@link SegmentState}.
+   */
   record Commit(
-      int segmentId, int startOffset, int endOffset, boolean sealed, List<NewRecord> records) {}
+      int segmentId,
+      int startOffset,
+      int endOffset,
+      boolean sealed,
+      List<NewRecord> records,
+      int footerLength,
+      int volumeId) {
+    Commit(int segmentId, int startOffset, int endOffset, boolean sealed, List<NewRecord> records) {
+      this(segmentId, startOffset, endOffset, sealed, records, 0, SegmentState.SHARED);
+    }
+  }
 
   static final int FORMAT_VERSION = 3;
 
@@ -165,7 +178,7 @@ public final class BlobIndex implements AutoCloseable {
 
   SegmentState getSegment(int id) {
     SegmentState segment = segments.get(id);
-    return segment == null ? new SegmentState(id, 0, 0, false) : segment;
+    return segment == null ? SegmentState.createEmpty(id) : segment;
   }
 
   public Collection<SegmentState> listSegments() {

@@ -13,4 +13,8 @@ public record BlobLocation(int segmentId, int offset, int length) {
   int getRecordLength() {
     return SegmentFormat.computeRecordLength(length);
   }
+
+  int getEndOffset() {
+    return offset + getRecordLength();
+  }
 }

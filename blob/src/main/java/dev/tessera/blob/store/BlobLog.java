@@ -1,10 +1,12 @@
 package dev.tessera.blob.store;
 
+import static dev.tessera.blob.store.SegmentState.SHARED;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.blob.store.BlobIndex.NewRecord;
 import dev.tessera.disk.DurableFiles;
 import dev.tessera.disk.ResourceExhaustion;
+import dev.tessera.disk.WriteStalls;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.Counter;
@@ -19,15 +21,15 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Appends records to one segment after another, on its own thread. All appends that arrive during a
- * commit share the next one: one write and one fdatasync.
+ * Appends records to segments, on its own thread. All appends that arrive during a commit may share
+ * the next one: one write and one fdatasync, so always in one segment. That is the segment of a
+ * volume if the log's {@link Purpose} allows it, and otherwise the shared one.
  *
  * <p>After a failed fdatasync the state of the file is unknown, and a retry could falsely succeed.
  * The log then acknowledges nothing more, and its thread ends with the exception, which halts a
@@ -44,10 +46,15 @@ public final class BlobLog implements AutoCloseable {
 
   /** What a log holds, and how it writes. */
   enum Purpose {
-    /** Long commits with one write each keep up when the disk's latency rises. */
+    /**
+     * Writes only shared segments. Long commits with one write each keep up when the disk's latency
+     * rises.
+     */
     SMALL(MAX_COMMIT_BYTES, MAX_COMMIT_BYTES),
-    LARGE(MAX_APPEND_BYTES, DurableFiles.MAX_BULK_TRANSFER_BYTES),
-    COPY(MAX_APPEND_BYTES, DurableFiles.MAX_BULK_TRANSFER_BYTES);
+    /** Writes a volume's segment, unless the commit is short and a shared one would be longer. */
+    LARGE(MAX_BULK_COMMIT_BYTES, DurableFiles.MAX_BULK_TRANSFER_BYTES),
+    /** Writes a volume's segment whenever one can be open. */
+    COPY(MAX_BULK_COMMIT_BYTES, DurableFiles.MAX_BULK_TRANSFER_BYTES);
 
     private final int maxCommitBytes;
     private final int maxWriteBytes;
@@ -64,25 +71,36 @@ public final class BlobLog implements AutoCloseable {
     STOP
   }
 
+  /**
+   * A queued request.
+   *
+   * @param targetId the segment to seal; for an append, the volume of all entries or {@code SHARED}
+   */
   private record Request(
-      Kind kind, List<Entry> entries, int length, CompletableFuture<Boolean> result) {}
+      Kind kind,
+      int targetId,
+      List<Entry> entries,
+      int length,
+      CompletableFuture<Boolean> result) {}
 
   static final int MAX_COMMIT_BYTES = 16 << 20;
 
   /** The most bytes of records in one append. */
   static final int MAX_APPEND_BYTES = BlobRef.MAX_LENGTH + (64 << 10);
 
-  private static final long IDLE_SECONDS = 10;
+  /** The most bytes of records in one commit of large blobs or copies. */
+  static final int MAX_BULK_COMMIT_BYTES = 2 * MAX_APPEND_BYTES;
+
+  /** A commit of this length gains little from sharing its fdatasync with more appends. */
+  private static final int LONG_COMMIT_BYTES = MAX_APPEND_BYTES / 2;
+
   private static final long MAX_QUEUED_BYTES = 96 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(BlobLog.class);
 
   private final Purpose purpose;
-  private final SegmentFiles files;
-  private final SpareFiles spares;
-  private final BlobIndex index;
+  private final BlobStore store;
   private final DiskSpace space;
-  private final AtomicInteger nextSegmentId;
-  private final int segmentBytes;
+  private final OpenSegments segments;
   private final Counter commitCounter;
   private final Counter byteCounter;
   private final Thread thread;
@@ -91,27 +109,16 @@ public final class BlobLog implements AutoCloseable {
   private final CommitPacer pacer = new CommitPacer(System.nanoTime());
   private final ByteBuffer buffer;
   private volatile boolean stopped;
-  private @Nullable OpenSegment segment;
-  private volatile int segmentId;
+  private volatile long lastCommitNanos = System.nanoTime();
   private long nextCommitNanos = System.nanoTime();
 
-  BlobLog(
-      Purpose purpose,
-      SegmentFiles files,
-      SpareFiles spares,
-      BlobIndex index,
-      DiskSpace space,
-      AtomicInteger nextSegmentId,
-      int segmentBytes,
-      MeterRegistry metrics) {
+  BlobLog(Purpose purpose, BlobStore store, MeterRegistry metrics) {
     this.purpose = purpose;
-    this.files = files;
-    this.spares = spares;
-    this.index = index;
-    this.space = space;
-    this.nextSegmentId = nextSegmentId;
-    this.segmentBytes = segmentBytes;
-    buffer = SegmentFiles.allocateAligned(purpose.maxCommitBytes);
+    this.store = store;
+    space = store.getSpace();
+    // The first commit of a segment also has the block with the salt.
+    buffer = SegmentFiles.allocateAligned(purpose.maxCommitBytes + SegmentFormat.ALIGNMENT);
+    segments = new OpenSegments(store, buffer);
     String name = purpose.name().toLowerCase(Locale.ROOT);
     commitCounter = metrics.counter("tessera.blob.commits", "log", name);
     byteCounter = metrics.counter("tessera.blob.written.bytes", "log", name);
@@ -127,7 +134,9 @@ public final class BlobLog implements AutoCloseable {
   public CompletableFuture<Boolean> appendEntries(List<Entry> entries) {
     // One more byte, so that an empty append, which probes the disk, counts in the queue too.
     int length = 1;
+    int volumeId = entries.isEmpty() ? SHARED : entries.getFirst().blob().volumeId();
     for (Entry entry : entries) {
+      volumeId = entry.blob().volumeId() == volumeId ? volumeId : SHARED;
       length += SegmentFormat.computeRecordLength(entry.blob().length());
     }
     if (length > MAX_APPEND_BYTES) {
@@ -139,22 +148,28 @@ public final class BlobLog implements AutoCloseable {
           new RpcException(
               RpcException.Code.OVERLOADED, "Blob log has queuedBytes=" + queuedBytes));
     }
-    return submitRequest(Kind.APPEND, entries, length);
+    return submitRequest(Kind.APPEND, volumeId, entries, length);
   }
 
   public CommitPacer getPacer() {
     return pacer;
   }
 
-  /** Seals the current segment if it has {@code id}, so that it can be compacted. */
-  void sealSegment(int id) {
-    if (id == segmentId) {
-      submitRequest(Kind.SEAL, List.of(), 0).join();
+  /** Returns when the last commit with records ended. */
+  long getLastCommitNanos() {
+    return lastCommitNanos;
+  }
+
+  /** Seals the segment with {@code segmentId} if this log has it open. */
+  void sealSegment(int segmentId) {
+    if (segments.isOpen(segmentId)) {
+      submitRequest(Kind.SEAL, segmentId, List.of(), 0).join();
     }
   }
 
-  private CompletableFuture<Boolean> submitRequest(Kind kind, List<Entry> entries, int length) {
-    Request request = new Request(kind, entries, length, new CompletableFuture<>());
+  private CompletableFuture<Boolean> submitRequest(
+      Kind kind, int targetId, List<Entry> entries, int length) {
+    Request request = new Request(kind, targetId, entries, length, new CompletableFuture<>());
     queuedBytes.addAndGet(length);
     queue.add(request);
     if (stopped) {
@@ -173,23 +188,27 @@ public final class BlobLog implements AutoCloseable {
         first = takeRequest();
         group.add(first);
         boolean stored = true;
-        if (first.kind() == Kind.APPEND) {
-          gatherAppends(group);
-          long startNanos = System.nanoTime();
-          files.getStalls().recordStart(startNanos);
-          stored = commitGroup(group);
-          files.getStalls().recordEnd(startNanos, System.nanoTime());
-        } else {
-          closeSegment();
+        switch (first.kind()) {
+          case APPEND -> {
+            int volumeId = gatherAppends(group);
+            WriteStalls stalls = store.getFiles().getStalls();
+            long startNanos = System.nanoTime();
+            stalls.recordStart(startNanos);
+            stored = commitGroup(group, volumeId);
+            stalls.recordEnd(startNanos, System.nanoTime());
+          }
+          case SEAL -> segments.sealSegment(first.targetId());
+          case STOP -> segments.sealAllSegments();
         }
         for (Request request : group) {
           queuedBytes.addAndGet(-request.length());
           request.result().complete(stored);
         }
         group.clear();
+        segments.freeUnusedEnds();
       } while (first.kind() != Kind.STOP);
     } catch (IOException failure) {
-      throw new UncheckedIOException("Blob log failed in segmentId=" + segmentId, failure);
+      throw new UncheckedIOException("Blob log failed: purpose=" + purpose, failure);
     } catch (InterruptedException interruption) {
       throw new IllegalStateException("Blob log was interrupted", interruption);
     } finally {
@@ -199,87 +218,118 @@ public final class BlobLog implements AutoCloseable {
     }
   }
 
-  /** Waits for a request. An idle log frees the unused end of a reused file. */
+  /** Waits for a request. An idle log frees the unused ends of reused files. */
   private Request takeRequest() throws IOException, InterruptedException {
-    Request request = queue.poll(IDLE_SECONDS, TimeUnit.SECONDS);
+    Request request = queue.poll(OpenSegments.IDLE_NANOS, TimeUnit.NANOSECONDS);
     if (request != null) {
       return request;
     }
-    if (segment != null) {
-      segment.freeUnusedEnd();
-    }
+    segments.freeUnusedEnds();
     return queue.take();
   }
 
-  private void gatherAppends(List<Request> group) {
-    int length = group.getFirst().length();
-    for (Request next = queue.peek();
-        next != null
-            && next.kind() == Kind.APPEND
-            && length + next.length() <= purpose.maxCommitBytes;
-        next = queue.peek()) {
-      length += next.length();
-      group.add(queue.remove());
+  /**
+   * Moves the appends that share a commit with the only one in {@code group} from the queue to it.
+   * Returns the volume whose segment takes them, or {@code SHARED}.
+   */
+  private int gatherAppends(List<Request> group) throws IOException {
+    Request first = group.getFirst();
+    int volumeId = SHARED;
+    List<Request> selected = selectAppends(first, SHARED);
+    if (purpose != Purpose.SMALL && first.targetId() != SHARED && store.usesVolumeSegments()) {
+      List<Request> ofVolume = selectAppends(first, first.targetId());
+      int minLength = Math.min(LONG_COMMIT_BYTES, first.length() + sumLengths(selected));
+      if ((purpose == Purpose.COPY || first.length() + sumLengths(ofVolume) >= minLength)
+          && segments.reserveSlot(first.targetId())) {
+        volumeId = first.targetId();
+        selected = ofVolume;
+      }
     }
+    selected.forEach(queue::remove);
+    group.addAll(selected);
+    return volumeId;
+  }
+
+  /** Returns the queued appends that fit into a commit after {@code first}, in their order. */
+  private List<Request> selectAppends(Request first, int volumeId) {
+    List<Request> selected = new ArrayList<>();
+    int length = first.length();
+    int maxLength =
+        purpose == Purpose.LARGE && volumeId == SHARED ? MAX_APPEND_BYTES : purpose.maxCommitBytes;
+    for (Request next : queue) {
+      if (next.kind() != Kind.APPEND) {
+        break;
+      }
+      if (volumeId == SHARED || next.targetId() == volumeId) {
+        length += next.length();
+        if (length > maxLength) {
+          break;
+        }
+        selected.add(next);
+      }
+    }
+    return selected;
+  }
+
+  private static int sumLengths(List<Request> requests) {
+    return requests.stream().mapToInt(Request::length).sum();
   }
 
   /**
    * Returns false, and stores nothing, if the disk is full or no segment can be created. The latter
    * also fails the requests for new blobs.
    */
-  private boolean commitGroup(List<Request> group) throws IOException {
+  private boolean commitGroup(List<Request> group, int volumeId) throws IOException {
     space.refreshUsableBytes();
     if (space.getFreeBytes() == 0 && !(space.hasRoomForCompaction() && replacesOnly(group))) {
       return false;
     }
+    OpenSegment segment = segments.findSegment(volumeId);
     if (segment == null) {
-      segmentId = nextSegmentId.getAndIncrement();
       try {
-        segment = new OpenSegment(files, spares, segmentId);
+        segment = segments.createSegment(volumeId);
       } catch (IOException failure) {
-        if (!ResourceExhaustion.isCauseOf(failure)) {
-          throw failure;
-        }
-        LOG.warn("Cannot create segmentId={}: {}", segmentId, failure.toString());
-        if (purpose != Purpose.COPY) {
-          // A gateway writes around a replica that fails, but not around a full one.
-          RpcException error =
-              new RpcException(
-                  RpcException.Code.UNAVAILABLE, "Cannot create a segment: " + failure);
-          group.forEach(request -> request.result().completeExceptionally(error));
-        }
+        rejectWithoutSegment(group, failure);
         return false;
       }
-      // The next start can then notice the loss of this file, even if no record was indexed.
-      index.addEmptySegment(segmentId);
     }
     List<NewRecord> records = fillBuffer(group, segment);
     int length = buffer.position();
-    if (length < MAX_APPEND_BYTES / 2) {
+    if (length < LONG_COMMIT_BYTES) {
       long nowNanos = System.nanoTime();
       nextCommitNanos = nowNanos + pacer.computeIntervalNanos(nowNanos);
     }
     try {
       segment.writeCommit(buffer, purpose.maxWriteBytes);
     } catch (IOException failure) {
-      space.refreshUsableBytes();
-      if (space.getFreeBytes() > 0) {
-        throw failure;
-      }
-      LOG.warn("Disk filled during a write to segmentId={}", segmentId, failure);
-      closeSegment();
+      space.throwUnlessFull(failure);
+      LOG.warn("Disk filled during a write to segmentId={}", segment.getId(), failure);
+      segments.sealSegment(segment);
       return false;
     }
-    int startOffset = segment.getLength();
-    segment.syncCommit(length);
-    index.addCommit(
-        new BlobIndex.Commit(segmentId, startOffset, segment.getLength(), false, records));
+    store.getIndex().addCommit(segment.syncCommit(length, records));
+    if (!records.isEmpty()) {
+      lastCommitNanos = segment.getLastCommitNanos();
+    }
     commitCounter.increment();
     byteCounter.increment(buffer.position());
-    if (segment.getLength() >= segmentBytes) {
-      closeSegment();
+    if (segment.isFull(store.getSegmentBytes())) {
+      segments.sealSegment(segment);
     }
     return true;
+  }
+
+  private void rejectWithoutSegment(List<Request> group, IOException failure) throws IOException {
+    if (!ResourceExhaustion.isCauseOf(failure)) {
+      throw failure;
+    }
+    LOG.warn("Cannot create a segment for purpose={}: {}", purpose, failure.toString());
+    if (purpose != Purpose.COPY) {
+      // A gateway writes around a replica that fails, but not around a full one.
+      RpcException error =
+          new RpcException(RpcException.Code.UNAVAILABLE, "Cannot create a segment: " + failure);
+      group.forEach(request -> request.result().completeExceptionally(error));
+    }
   }
 
   private static boolean replacesOnly(List<Request> group) {
@@ -290,7 +340,7 @@ public final class BlobLog implements AutoCloseable {
 
   private List<NewRecord> fillBuffer(List<Request> group, OpenSegment target) {
     List<NewRecord> records = new ArrayList<>();
-    buffer.clear();
+    target.startCommit(buffer);
     for (Request request : group) {
       for (Entry entry : request.entries()) {
         BlobRef blob = entry.blob();
@@ -298,7 +348,7 @@ public final class BlobLog implements AutoCloseable {
         records.add(
             new NewRecord(
                 blob,
-                new BlobLocation(segmentId, offset, blob.length()),
+                new BlobLocation(target.getId(), offset, blob.length()),
                 entry.replaced(),
                 purpose == Purpose.COPY));
         SegmentFormat.writeRecord(blob, entry.encodedBlob(), target.getSalt(), buffer);
@@ -306,15 +356,6 @@ public final class BlobLog implements AutoCloseable {
     }
     SegmentFormat.writePadding(buffer);
     return records;
-  }
-
-  private void closeSegment() throws IOException {
-    if (segment != null) {
-      int length = segment.getLength();
-      segment.close();
-      segment = null;
-      index.addCommit(new BlobIndex.Commit(segmentId, length, length, true, List.of()));
-    }
   }
 
   private void rejectQueuedRequests() {
@@ -326,10 +367,10 @@ public final class BlobLog implements AutoCloseable {
     }
   }
 
-  /** Commits what is queued, seals the segment and waits for the thread. */
+  /** Commits what is queued, seals the segments and waits for the thread. */
   @Override
   public void close() {
-    submitRequest(Kind.STOP, List.of(), 0);
+    submitRequest(Kind.STOP, 0, List.of(), 0);
     try {
       thread.join();
     } catch (InterruptedException _) {

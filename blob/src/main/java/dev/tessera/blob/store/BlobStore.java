@@ -7,22 +7,29 @@ import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.rpc.RawPayload;
 import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.WireVersions;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node's blobs of all volumes. Small blobs, large blobs and the copies that repair and
+ * The blobs of all volumes on one disk. Small blobs, large blobs and the copies that repair and
  * compaction make have a log each, so none waits behind another, and blobs that have survived a
  * compaction do not share segments with short-lived ones. Thread-safe; reads block.
  */
 public final class BlobStore implements AutoCloseable {
+  /** The wire version from which segments have footers and may belong to one volume. */
+  private static final int VOLUME_SEGMENTS_VERSION = WireVersions.VERSION_4;
+
   private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
 
   private final SegmentFiles files;
@@ -35,6 +42,10 @@ public final class BlobStore implements AutoCloseable {
   private final BlobLog copyLog;
   private final CorruptRecords corruptRecords;
   private final boolean lostOpenSegment;
+  private final int segmentBytes;
+  private final AtomicInteger lastSegmentId = new AtomicInteger();
+  private final Set<Integer> corruptFooterIds = ConcurrentHashMap.newKeySet();
+  private volatile IntSupplier wireVersion = () -> 0;
 
   /**
    * Opens the store, and indexes what a crash left unindexed.
@@ -50,20 +61,49 @@ public final class BlobStore implements AutoCloseable {
       MeterRegistry metrics)
       throws IOException {
     this.files = files;
+    this.segmentBytes = segmentBytes;
     channels = new ReadChannels(files);
     index = new BlobIndex(indexDirectory);
     corruptRecords = new CorruptRecords(index, metrics);
     lostOpenSegment = new SegmentRecovery(this, segmentBytes).recoverSegments();
     space = new DiskSpace(files, index, maxDiskBytes);
     spares = new SpareFiles(files, space, segmentBytes);
-    AtomicInteger nextId =
-        new AtomicInteger(
-            index.listSegments().stream().mapToInt(SegmentState::id).max().orElse(0) + 1);
-    smallLog =
-        new BlobLog(Purpose.SMALL, files, spares, index, space, nextId, segmentBytes, metrics);
-    largeLog =
-        new BlobLog(Purpose.LARGE, files, spares, index, space, nextId, segmentBytes, metrics);
-    copyLog = new BlobLog(Purpose.COPY, files, spares, index, space, nextId, segmentBytes, metrics);
+    lastSegmentId.set(index.listSegments().stream().mapToInt(SegmentState::id).max().orElse(0));
+    smallLog = new BlobLog(Purpose.SMALL, this, metrics);
+    largeLog = new BlobLog(Purpose.LARGE, this, metrics);
+    copyLog = new BlobLog(Purpose.COPY, this, metrics);
+  }
+
+  /** Sets the source of the cluster's wire version, which decides the format of new segments. */
+  public void setWireVersion(IntSupplier supplier) {
+    wireVersion = supplier;
+  }
+
+  boolean usesVolumeSegments() {
+    return wireVersion.getAsInt() >= VOLUME_SEGMENTS_VERSION;
+  }
+
+  int getSegmentBytes() {
+    return segmentBytes;
+  }
+
+  int allocateSegmentId() {
+    return lastSegmentId.incrementAndGet();
+  }
+
+  int getLastSegmentId() {
+    return lastSegmentId.get();
+  }
+
+  /** Returns the modifiable set of the segments that await a rewrite for a corrupt footer. */
+  Set<Integer> getCorruptFooterIds() {
+    return corruptFooterIds;
+  }
+
+  /** Returns whether a client's blob has been stored after {@code timeNanos}. */
+  boolean hasClientWritesSince(long timeNanos) {
+    return smallLog.getLastCommitNanos() - timeNanos > 0
+        || largeLog.getLastCommitNanos() - timeNanos > 0;
   }
 
   public BlobIndex getIndex() {
@@ -207,10 +247,13 @@ public final class BlobStore implements AutoCloseable {
 
   /** Removes a sealed segment that has no live records. Repeat it after an RpcException. */
   void removeSegment(SegmentState segment, long nowMillis) throws IOException {
+    if (!segment.sealed() || segment.liveBytes() != 0) {
+      throw new IllegalStateException("Cannot remove segment=" + segment);
+    }
     // The index that survives a power loss must not point into the removed segment.
     index.syncUpdates();
     try {
-      if (spares.canKeepFile(segment)) {
+      if (spares.canKeepFile(segment) && !isOfRemovedVolume(segment)) {
         spares.keepFile(segment.id(), nowMillis);
       } else {
         files.deleteSegment(segment.id());
@@ -221,6 +264,12 @@ public final class BlobStore implements AutoCloseable {
     }
     channels.closeSegment(segment.id());
     index.removeSegment(segment.id());
+    corruptFooterIds.remove(segment.id());
+  }
+
+  boolean isOfRemovedVolume(SegmentState segment) {
+    return segment.volumeId() != SegmentState.SHARED
+        && index.getVolume(segment.volumeId()).removed();
   }
 
   /** Closes the store. No other method may be running. */

@@ -46,6 +46,14 @@ public final class DiskSpace {
     full = computeFreeBytes() < (full ? RESUME_BYTES : 1);
   }
 
+  /** Throws {@code failure} of a write, unless a full disk explains it. */
+  void throwUnlessFull(IOException failure) throws IOException {
+    refreshUsableBytes();
+    if (getFreeBytes() > 0) {
+      throw failure;
+    }
+  }
+
   public long getCapacityBytes() {
     return capacityBytes;
   }

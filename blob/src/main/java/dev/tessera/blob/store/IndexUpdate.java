@@ -55,7 +55,13 @@ final class IndexUpdate {
       int id = commit.segmentId();
       segments.put(
           id,
-          new SegmentState(id, commit.endOffset(), getSegment(id).liveBytes(), commit.sealed()));
+          new SegmentState(
+              id,
+              commit.endOffset(),
+              getSegment(id).liveBytes(),
+              commit.sealed(),
+              commit.footerLength(),
+              commit.volumeId()));
       records.addAll(commit.records());
     }
     // In key order, consecutive lookups and insertions share their paths through the database.
@@ -143,8 +149,6 @@ final class IndexUpdate {
     }
     SegmentState segment = getSegment(location.segmentId());
     int liveBytes = segment.liveBytes() + sign * location.getRecordLength();
-    segments.put(
-        segment.id(),
-        new SegmentState(segment.id(), segment.length(), liveBytes, segment.sealed()));
+    segments.put(segment.id(), segment.withLiveBytes(liveBytes));
   }
 }

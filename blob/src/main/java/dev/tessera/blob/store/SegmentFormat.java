@@ -16,9 +16,9 @@ import java.util.zip.CRC32C;
  * a header and the {@link BlobRange} encoding of the whole blob. The header is the format version
  * (1 byte), volume ID, generation, blob ID, length, and the CRC32C of those XOR the segment's salt.
  *
- * <p>A reused file starts with a block of padding that holds a random salt, so that neither the old
- * records after the last commit nor a client's bytes in them pass as records. Other files have salt
- * 0.
+ * <p>A file starts with a block of padding that holds a random salt, so that neither the old
+ * records of a reused file nor a client's bytes pass as records or as the {@link SegmentFooter}.
+ * Before wire version 4, only reused files have that block, and the others have salt 0.
  */
 final class SegmentFormat {
   static final byte VERSION = 1;
@@ -46,6 +46,10 @@ final class SegmentFormat {
   static int readSalt(FileChannel segment) throws IOException {
     ByteBuffer start = ByteBuffer.allocate(1 + Integer.BYTES);
     segment.read(start, 0);
+    return parseSalt(start);
+  }
+
+  static int parseSalt(ByteBuffer start) {
     return start.get(0) == PADDING_MARKER ? start.getInt(1) : 0;
   }
 

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,6 +66,45 @@ final class SegmentReader {
             && verifyBlock(records.getLast(), records.getLast().blob().length() - 1));
   }
 
+  /** Returns whether the blob's bytes at the location of {@code record} are intact. */
+  boolean verifyRecord(LocatedBlob record) throws InterruptedException {
+    BlobLocation location = record.location();
+    if (location.segmentId() == BlobLocation.NO_SEGMENT) {
+      return false;
+    }
+    int start = location.offset() / SegmentFormat.ALIGNMENT * SegmentFormat.ALIGNMENT;
+    readBlocks(location.segmentId(), start, SegmentFormat.alignUp(getEnd(record)) - start);
+    return sliceIntactBlob(record, start) != null;
+  }
+
+  /** Returns the footer with which a segment's file ends, or null if it has no intact one. */
+  @Nullable SegmentFooter readFooter(int segmentId) throws InterruptedException {
+    long fileLength = store.getFiles().readLength(segmentId);
+    ByteBuffer block = ByteBuffer.allocate(SegmentFormat.ALIGNMENT);
+    if (fileLength < 2 * SegmentFormat.ALIGNMENT
+        || fileLength > Integer.MAX_VALUE
+        || fileLength % SegmentFormat.ALIGNMENT != 0
+        || !copyBytes(segmentId, fileLength - SegmentFormat.ALIGNMENT, block)) {
+      return null;
+    }
+    int length = SegmentFooter.parseLength(block);
+    int offset = (int) fileLength - length;
+    if (length == 0 || offset < SegmentFormat.ALIGNMENT) {
+      return null;
+    }
+    int lastBlockOffset = length - SegmentFormat.ALIGNMENT;
+    ByteBuffer footer = ByteBuffer.allocate(length).put(lastBlockOffset, block.array());
+    for (int start = 0; start < lastBlockOffset; start += DurableFiles.MAX_BULK_TRANSFER_BYTES) {
+      int partLength = Math.min(DurableFiles.MAX_BULK_TRANSFER_BYTES, lastBlockOffset - start);
+      if (!copyBytes(segmentId, (long) offset + start, footer.slice(start, partLength))) {
+        return null;
+      }
+    }
+    return copyBytes(segmentId, 0, block.clear())
+        ? SegmentFooter.parseFooter(segmentId, SegmentFormat.parseSalt(block), offset, footer)
+        : null;
+  }
+
   private boolean verifyBlock(LocatedBlob record, int blobOffset) throws InterruptedException {
     BlobRange range = BlobRange.ofBytes(record.blob(), blobOffset, 1);
     BlobLocation location = record.location();
@@ -110,10 +150,8 @@ final class SegmentReader {
     List<BlobLog.Entry> entries = new ArrayList<>();
     List<LocatedBlob> corrupt = new ArrayList<>();
     for (LocatedBlob record : records) {
-      BlobRange range = BlobRange.ofBlob(record.blob());
-      int offset = record.location().offset() - start + SegmentFormat.HEADER_LENGTH;
-      ByteBuffer encoded = buffer.slice(offset, range.getEncodedLength());
-      if (getEnd(record) - start <= buffer.position() && range.verify(encoded)) {
+      ByteBuffer encoded = sliceIntactBlob(record, start);
+      if (encoded != null) {
         entries.add(new BlobLog.Entry(record.blob(), encoded, record.location()));
       } else {
         corrupt.add(record);
@@ -123,7 +161,15 @@ final class SegmentReader {
     return entries;
   }
 
+  /** Returns the encoded blob in the buffer, which was read from {@code start}, if it is intact. */
+  private @Nullable ByteBuffer sliceIntactBlob(LocatedBlob record, int start) {
+    BlobRange range = BlobRange.ofBlob(record.blob());
+    int offset = record.location().offset() - start + SegmentFormat.HEADER_LENGTH;
+    ByteBuffer encoded = buffer.slice(offset, range.getEncodedLength());
+    return getEnd(record) - start <= buffer.position() && range.verify(encoded) ? encoded : null;
+  }
+
   private static int getEnd(LocatedBlob record) {
-    return record.location().offset() + record.location().getRecordLength();
+    return record.location().getEndOffset();
   }
 }

@@ -44,6 +44,15 @@ final class SpareFiles {
     return spares.poll();
   }
 
+  /** Returns a salt that no client can guess. It is not 0, which stands for none. Thread-safe. */
+  int createSalt() {
+    int salt;
+    do {
+      salt = random.nextInt();
+    } while (salt == 0);
+    return salt;
+  }
+
   /** Returns whether {@code segment} has a file of full length, and there is room for it. */
   boolean canKeepFile(SegmentState segment) {
     return segment.length() >= segmentBytes
@@ -52,7 +61,7 @@ final class SpareFiles {
   }
 
   void keepFile(int segmentId, long nowMillis) throws IOException {
-    int salt = random.nextInt();
+    int salt = createSalt();
     SegmentFormat.writeSalt(salt, firstBlock.clear());
     try (FileChannel file = files.createSpare(segmentId)) {
       files.writeBlocks(file, firstBlock.flip(), 0);
@@ -63,14 +72,17 @@ final class SpareFiles {
 
   /**
    * Deletes the oldest file if it has waited since {@code sinceMillis}, or if there are too many.
+   * Returns whether it did.
    */
-  void deleteUnneededFile(long sinceMillis) throws IOException {
+  boolean deleteUnneededFile(long sinceMillis) throws IOException {
     Spare oldest = spares.peek();
     if (oldest != null
         && (oldest.sinceMillis() <= sinceMillis || spares.size() > computeMaxFileCount())
         && spares.remove(oldest)) {
       files.deleteSpare(oldest.formerSegmentId());
+      return true;
     }
+    return false;
   }
 
   private long computeMaxFileCount() {

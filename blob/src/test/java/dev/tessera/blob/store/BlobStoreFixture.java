@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
+import dev.tessera.rpc.WireVersions;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -40,6 +41,7 @@ abstract class BlobStoreFixture {
   TrackedFiles files;
   BlobStore store;
   long nextId;
+  volatile int wireVersion = getInitialWireVersion();
 
   /** Knows the durable content of each segment, and can fail. */
   static final class TrackedFiles extends SegmentFiles {
@@ -157,6 +159,11 @@ abstract class BlobStoreFixture {
             SEGMENT_BYTES,
             Long.MAX_VALUE,
             new SimpleMeterRegistry());
+    store.setWireVersion(() -> wireVersion);
+  }
+
+  int getInitialWireVersion() {
+    return WireVersions.VERSION_4 - 1;
   }
 
   @AfterEach
@@ -240,7 +247,7 @@ abstract class BlobStoreFixture {
   }
 
   void compactSegments() throws Exception {
-    Compactor compactor = new Compactor(store, () -> 0, 0, metrics);
+    Compactor compactor = new Compactor(store, () -> 0, 0, Long.MAX_VALUE, metrics);
     for (int round = 0; round < 100; round++) {
       compactor.compactSegments();
     }

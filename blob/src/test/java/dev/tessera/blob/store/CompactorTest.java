@@ -68,7 +68,7 @@ class CompactorTest extends BlobStoreFixture {
           .deleteBlobs(
               writeBlobs(SEGMENT_BYTES / SegmentFormat.ALIGNMENT, BLOCK_BLOB_LENGTH), _ -> false);
     }
-    new Compactor(store, () -> 0, 1, metrics).compactSegments();
+    new Compactor(store, () -> 0, 1, Long.MAX_VALUE, metrics).compactSegments();
     assertThat(files.listSpareIds()).hasSize(fileCount);
   }
 
@@ -103,7 +103,7 @@ class CompactorTest extends BlobStoreFixture {
   @Test
   void idleLogFreesUnusedEndOfReusedFileAndContinues() throws Exception {
     store.getIndex().deleteBlobs(writeBlobs(10, 200_000), _ -> false);
-    new Compactor(store, () -> 0, 1, metrics).compactSegments();
+    new Compactor(store, () -> 0, 1, Long.MAX_VALUE, metrics).compactSegments();
     List<BlobRef> blobs = new ArrayList<>(writeBlobs(2, BLOCK_BLOB_LENGTH));
     assertThat(files.listSegmentIds()).containsExactly(2);
     await()
@@ -117,12 +117,12 @@ class CompactorTest extends BlobStoreFixture {
   @Test
   void deletesSpareFilesWhenIdleOrShortOfSpaceOrRestarted() throws Exception {
     createSpareFiles(3);
-    new Compactor(store, () -> 9, 10, metrics).compactSegments();
+    new Compactor(store, () -> 9, 10, Long.MAX_VALUE, metrics).compactSegments();
     assertThat(files.listSpareIds()).hasSize(3);
-    new Compactor(store, () -> 10, 10, metrics).compactSegments();
+    new Compactor(store, () -> 10, 10, Long.MAX_VALUE, metrics).compactSegments();
     assertThat(files.listSpareIds()).hasSize(2);
     files.usableBytes = 0;
-    new Compactor(store, () -> 9, 10, metrics).compactSegments();
+    new Compactor(store, () -> 9, 10, Long.MAX_VALUE, metrics).compactSegments();
     assertThat(files.listSpareIds()).hasSize(1);
     cutPower(copyIndex());
     assertThat(files.listSpareIds()).isEmpty();
@@ -161,7 +161,7 @@ class CompactorTest extends BlobStoreFixture {
     assertThat(new SegmentChecker(store).getUnverifiedCount()).isZero();
 
     files.lacksDescriptors = false;
-    new Compactor(store, () -> 0, 1, metrics).compactSegments();
+    new Compactor(store, () -> 0, 1, Long.MAX_VALUE, metrics).compactSegments();
     assertThat(store.getIndex().listSegments()).isEmpty();
     assertThat(directory.resolve("segments")).isEmptyDirectory();
   }

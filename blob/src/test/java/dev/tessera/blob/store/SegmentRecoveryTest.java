@@ -154,7 +154,7 @@ class SegmentRecoveryTest {
     try (BlobStore store = openStore(directory)) {
       // One later segment reuses this file, and therefore has a salt.
       store.getIndex().deleteBlobs(List.of(writeBlob(store, new byte[SEGMENT_BYTES])), _ -> false);
-      new Compactor(store, () -> 0, 1, new SimpleMeterRegistry()).compactSegments();
+      new Compactor(store, () -> 0, 1, Long.MAX_VALUE, new SimpleMeterRegistry()).compactSegments();
       List<BlobRef> blobs = writeBlobs(store, random.nextInt(1, 25), random);
       store.getIndex().indexQueuedCommits();
       if (indexState != IndexState.DELETED) {
