@@ -2,16 +2,10 @@ package dev.tessera.gateway.warmup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.cache.BlobCache;
-import dev.tessera.gateway.blob.BlobQueues;
-import dev.tessera.gateway.blob.ReplicatedBlobClient;
-import dev.tessera.gateway.blob.VolumeDirectory;
+import dev.tessera.gateway.client.ClientFactory;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
-import dev.tessera.gateway.metadata.client.MetadataQueues;
-import dev.tessera.gateway.metadata.client.ValidatingMetadataClient;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
-import dev.tessera.gateway.metadata.read.MetadataCache;
 import dev.tessera.gateway.operation.Backends;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Bucket;
@@ -19,7 +13,6 @@ import dev.tessera.protocol.cluster.BucketRegistry;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.RpcClient;
-import dev.tessera.rpc.batch.BatchLoop;
 import dev.tessera.rpc.batch.BatchPolicy;
 import dev.tessera.rpc.netty.NettyScheduler;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -28,9 +21,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 
 /**
  * The backends of one event loop during the warm-up: the usual clients, on a {@link WarmUpCluster}.
@@ -39,10 +30,9 @@ import java.util.random.RandomGenerator;
  */
 final class WarmUpBackends implements AutoCloseable {
   private static final int MAX_PENDING_CLUSTER_READS = 4;
-  private static final long METADATA_CACHE_BYTES = 1 << 20;
 
   /** Smaller than the objects together, so that some reads miss. */
-  private static final long BLOB_CACHE_BYTES = 1 << 20;
+  private static final long CACHE_BYTES = 1_536 << 10;
 
   private final NettyScheduler scheduler;
   private final MetadataClient cluster;
@@ -56,39 +46,29 @@ final class WarmUpBackends implements AutoCloseable {
 
   Backends createBackends(Bucket bucket, MeterRegistry metrics) {
     // Compiled code is discarded when a call site sees a new class, so this is the usual wrapper.
-    RpcClient inMemory = new WarmUpCluster(scheduler, this::readFromCluster);
+    WarmUpCluster inMemory = new WarmUpCluster(scheduler, this::readFromCluster);
     RpcClient client = new HeartbeatDetector(scheduler, inMemory).monitorClient(inMemory);
     GroupDirectory directory =
         new GroupDirectory(scheduler, client, () -> WarmUpCluster.MAP, () -> completedFuture(true));
     directory.start();
-    BatchPolicy policy = new AlternatingPolicy();
-    BatchLoop local = BatchLoop.createLocal(scheduler, policy, metrics);
-    BatchLoop shared = BatchLoop.createShared(scheduler, policy, metrics);
-    BlobCache blobCache = new BlobCache(BLOB_CACHE_BYTES, Arena.ofAuto());
-    MetadataCache cache =
-        new MetadataCache(METADATA_CACHE_BYTES, blobCache, Arena.ofAuto(), metrics);
-    VolumeDirectory volumes =
-        new VolumeDirectory(() -> WarmUpCluster.MAP, key -> directory.getTable().findOwner(key));
-    RandomGenerator random = new SplittableRandom();
-    AtomicInteger uploadGeneration = new AtomicInteger();
-    Function<BatchLoop, BlobQueues> createBlobQueues =
-        loop ->
-            new BlobQueues(
-                loop,
-                client,
-                random,
-                volumes,
-                () -> completedFuture(Empty.INSTANCE),
-                uploadGeneration,
-                metrics);
+    ClientFactory factory =
+        new ClientFactory(
+            () -> WarmUpCluster.MAP,
+            directory,
+            WarmUpCluster.createMembership(),
+            new AlternatingPolicy(),
+            CACHE_BYTES,
+            Arena.ofAuto(),
+            metrics);
+    ClientFactory.Loop loop =
+        new ClientFactory.Loop(
+            scheduler, client, new SplittableRandom(), () -> completedFuture(Empty.INSTANCE));
+    ClientFactory.SharedQueues shared = factory.createSharedQueues(loop);
+    inMemory.setPoolServer(factory.createPoolServer(loop, shared));
+    ClientFactory.Clients clients = factory.createClients(loop, shared);
     return new Backends(
-        new ValidatingMetadataClient(
-            new MetadataQueues(local, client, directory, cache, random),
-            new MetadataQueues(shared, client, directory, cache, random),
-            random,
-            metrics),
-        new ReplicatedBlobClient(
-            createBlobQueues.apply(local), createBlobQueues.apply(shared), blobCache, metrics),
+        clients.metadata(),
+        clients.blobs(),
         implementMethods(
             BucketRegistry.class,
             Map.of("getCachedBucket", _ -> bucket, "getFormerIds", _ -> List.of())),

@@ -1,5 +1,7 @@
 package dev.tessera.gateway.warmup;
 
+import dev.tessera.gateway.pool.PoolMembership;
+import dev.tessera.gateway.pool.PoolServer;
 import dev.tessera.protocol.KeyHashes;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
@@ -25,6 +27,7 @@ import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.pool.PoolRpc;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.Empty;
@@ -47,6 +50,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +67,8 @@ final class WarmUpCluster implements RpcClient {
 
   private static final List<NodeRef> NODES =
       IntStream.rangeClosed(1, 3).mapToObj(id -> new NodeRef(id, "warm-up:" + id)).toList();
+  private static final List<NodeRef> GATEWAYS =
+      IntStream.rangeClosed(4, 5).mapToObj(id -> new NodeRef(id, "warm-up:" + id)).toList();
   private static final EpochRecord RECORD =
       new EpochRecord(
           EPOCH,
@@ -76,9 +82,9 @@ final class WarmUpCluster implements RpcClient {
   static final ClusterMap MAP =
       new ClusterMap(
           1,
-          NODES.stream()
-              .map(node ->
-                  new NodeInfo(node, "", NodeInfo.Role.STORAGE, node.address(), "", true, false))
+          Stream.concat(
+                  describeNodes(NODES, NodeInfo.Role.STORAGE),
+                  describeNodes(GATEWAYS, NodeInfo.Role.GATEWAY))
               .toList(),
           List.of(new GroupPlacement(GROUP_ID, NODES, List.of(KeyRange.ALL), NODES, 0)),
           List.of(new Volume(1, 1, NODES, true)),
@@ -88,12 +94,28 @@ final class WarmUpCluster implements RpcClient {
   private final Consumer<ObjectKey> readListener;
   private final Map<ObjectKey, ObjectRecord> objects = new HashMap<>();
   private final Map<Integer, Long> markersByHash = new HashMap<>();
+  private @Nullable PoolServer poolServer;
   private long version = Versions.getOpenVersion(EPOCH);
 
   /** {@code readListener} receives the key of each refill. */
   WarmUpCluster(Scheduler scheduler, Consumer<ObjectKey> readListener) {
     this.scheduler = scheduler;
     this.readListener = readListener;
+  }
+
+  private static Stream<NodeInfo> describeNodes(List<NodeRef> nodes, NodeInfo.Role role) {
+    return nodes.stream()
+        .map(node -> new NodeInfo(node, "", role, node.address(), "", true, false));
+  }
+
+  /** Returns a pool with one other gateway, which owns half of the prefixes. */
+  static PoolMembership createMembership() {
+    return new PoolMembership(() -> MAP, GATEWAYS.getFirst().address(), GATEWAYS.size());
+  }
+
+  /** Makes {@code server} stand in for that gateway. */
+  void setPoolServer(PoolServer server) {
+    poolServer = server;
   }
 
   @Override
@@ -138,6 +160,7 @@ final class WarmUpCluster implements RpcClient {
           new BlobRpc.WriteResult(BlobRpc.WriteStatus.STORED, write.generation());
       case BlobRpc.ReadBlobs read -> readBlobs(read.ranges());
       case BlobRpc.RetainBlobs _ -> Empty.INSTANCE;
+      case PoolRpc.TaskBatch batch when poolServer != null -> poolServer.exchangeTasks(batch);
       default -> null;
     };
   }
@@ -200,8 +223,7 @@ final class WarmUpCluster implements RpcClient {
   }
 
   private MutationResult applyMutation(Mutation mutation) {
-    markersByHash.put(KeyHashes.hashKey(mutation.key()), version);
-    markersByHash.put(KeyHashes.hashParent(mutation.key()), version);
+    KeyHashes.hashWrite(mutation.key(), hash -> markersByHash.put(hash, version));
     if (mutation instanceof Mutation.PutObject put) {
       objects.put(put.key(), put.object());
     } else {

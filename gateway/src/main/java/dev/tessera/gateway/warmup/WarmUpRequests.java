@@ -52,7 +52,7 @@ final class WarmUpRequests {
   List<EncodedRequest> createRequests(String bucketName) {
     List<EncodedRequest> requests = new ArrayList<>();
     for (int index = 0; index < OBJECT_COUNT; index++) {
-      String path = "/" + bucketName + "/album/IMG_" + index + ".jpg";
+      String path = "/" + bucketName + "/album/" + index % 16 + "/IMG_" + index + ".jpg";
       byte[] body = new byte[MAX_OBJECT_BYTES / (1 + index)];
       String etag = '"' + computeHexDigest("MD5", index % 4 == 0 ? new byte[0] : body) + '"';
       Map<String, String> putHeaders =
