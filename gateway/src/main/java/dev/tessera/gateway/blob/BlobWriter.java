@@ -104,7 +104,13 @@ final class BlobWriter {
       localQueues.clear(); // They still send the blobs that they have.
     }
     List<Volume> volumes = index.listLocalVolumes(group);
-    return volumes.isEmpty() ? defaultQueue : localQueues.computeIfAbsent(volumes, WriteQueue::new);
+    if (volumes.isEmpty()) {
+      return defaultQueue;
+    }
+    WriteQueue local = localQueues.computeIfAbsent(volumes, WriteQueue::new);
+    // One hot group can saturate its cell. Without a delay, a blocked queue is how batches form.
+    boolean isSaturated = context.loop().isDelaying() && local.batches.isBlocked();
+    return isSaturated && volumes.size() < index.listWritableVolumes().size() ? defaultQueue : local;
   }
 
   /**

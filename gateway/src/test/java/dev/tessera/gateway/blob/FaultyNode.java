@@ -1,5 +1,6 @@
 package dev.tessera.gateway.blob;
 
+import dev.tessera.protocol.blob.LocalBlobs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.blob.BlobService;
@@ -99,6 +100,10 @@ final class FaultyNode {
 
   void resume() {
     resumed.complete(null);
+  }
+
+  LocalBlobs getLocalBlobs() {
+    return service.getLocalBlobs();
   }
 
   BlobReport getReport() {

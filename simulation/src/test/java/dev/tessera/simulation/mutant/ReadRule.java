@@ -27,6 +27,10 @@ enum ReadRule implements Rule {
   FOLLOWER_ENTRY_CONFIRMED(
       replaceValue(
           "ValidatedReads", "Math.min(marker, refilled.asOf()) <= appliedVersion", "true")),
+  MARKER_PROVES_ONLY_WITNESSED_WRITES(
+      new Patch("ValidatedReads", "? response.highWatermark()", "? ($OFF ? Long.MAX_VALUE : response.highWatermark())")),
+  FIRST_MARKER_MUST_BE_APPLIED(
+      replaceValue("ValidatedReads", "marker <= response.appliedVersion()", "true")),
   ONLY_LEADER_SKIPS_MARKER(
       replaceValue("MetadataService", "replica.leadsEpoch(request.epoch())", "true")),
   HEDGE_AWAITS_READ_INDEX(
@@ -82,6 +86,8 @@ enum ReadRule implements Rule {
           List.of(
               new Mutant(GATEWAY_CHECKS_REFILL_VERSION, LAGGING_REPLICAS, P2_FRESHNESS),
               new Mutant(FOLLOWER_ENTRY_CONFIRMED, LAGGING_REPLICAS, P3_MONOTONIC_READS),
+              new Mutant(MARKER_PROVES_ONLY_WITNESSED_WRITES, LAGGING_REPLICAS, P3_MONOTONIC_READS),
+              new Mutant(FIRST_MARKER_MUST_BE_APPLIED, LAGGING_REPLICAS, P3_MONOTONIC_READS),
               new Mutant(ONLY_LEADER_SKIPS_MARKER, LAGGING_REPLICAS, P2_FRESHNESS),
               new Mutant(HEDGE_AWAITS_READ_INDEX, EPOCH_CHANGES, P2_FRESHNESS),
               new Mutant(

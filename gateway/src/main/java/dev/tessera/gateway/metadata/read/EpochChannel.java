@@ -44,6 +44,14 @@ final class EpochChannel {
   private static final BatchQueue.Kind MISSES =
       new BatchQueue.Kind("misses", /* hasWrites= */ false, 4_096, 2);
 
+  /** The replica that a refill asks first. */
+  private enum Target {
+    HEALTHY_LEADER,
+    FOLLOWER,
+    /** A follower could not serve it, so it goes to the leader even during its backoff. */
+    LEADER
+  }
+
   private final int groupId;
   private final EpochRecord record;
   private final GroupCalls calls;
@@ -60,10 +68,10 @@ final class EpochChannel {
   /** Readers without a cache entry. If the leader refills it, they need only a confirmed epoch. */
   private final BatchQueue<EpochReader> misses;
 
-  private final QueryQueue<EpochReader> refills;
-
-  /** Refills that a follower could not serve. They go to the leader even during its backoff. */
-  private final QueryQueue<EpochReader> repeatedRefills;
+  private final RefillRouter router;
+  private final RefillQueue refills;
+  private final RefillQueue followerRefills;
+  private final RefillQueue repeatedRefills;
 
   private final ReadSampler sampler = new ReadSampler();
   private final AtomicLong committedVersion;
@@ -87,8 +95,10 @@ final class EpochChannel {
     this.replicas = new ArrayList<>(record.getReplicasLeaderFirst());
     this.validations = new BatchQueue<>(loop, VALIDATIONS, _ -> 1, this::sendValidations);
     this.misses = new BatchQueue<>(loop, MISSES, _ -> 1, this::confirmMisses);
-    this.refills = createRefillQueue(/* isRepeated= */ false);
-    this.repeatedRefills = createRefillQueue(/* isRepeated= */ true);
+    this.router = new RefillRouter(loop.getScheduler(), replicas);
+    this.refills = new RefillQueue(Target.HEALTHY_LEADER);
+    this.followerRefills = new RefillQueue(Target.FOLLOWER);
+    this.repeatedRefills = new RefillQueue(Target.LEADER);
   }
 
   int getGroupId() {
@@ -118,13 +128,19 @@ final class EpochChannel {
   void requestMissingEntry(EpochReader reader) {
     loop.submitTask(() -> {
       sampler.recordRead(reader.query);
-      misses.add(reader);
-      refills.add(reader);
+      boolean asksFollower = router.takeFollowerTurn();
+      (asksFollower ? validations : misses).add(reader);
+      (asksFollower ? followerRefills : refills).add(reader);
     });
   }
 
   void requestRefill(EpochReader reader) {
     loop.submitTask(() -> refills.add(reader));
+  }
+
+  /** Like {@link #requestRefill}, for an entry whose last write the followers probably have. */
+  void requestRefillFromAnyReplica(EpochReader reader) {
+    loop.submitTask(() -> (router.takeFollowerTurn() ? followerRefills : refills).add(reader));
   }
 
   void repeatRefill(EpochReader reader) {
@@ -226,55 +242,6 @@ final class EpochChannel {
         groupId, record.epoch(), node, method, request, calls.getValidationTimeoutMillis());
   }
 
-  private QueryQueue<EpochReader> createRefillQueue(boolean isRepeated) {
-    return new QueryQueue<>(
-        loop, "refills", reader -> reader.query, readers -> sendRefills(readers, isRepeated));
-  }
-
-  private CompletableFuture<?> sendRefills(List<EpochReader> readers, boolean isRepeated) {
-    dropObsoleteReaders(readers);
-    if (readers.isEmpty()) {
-      return completedFuture(Empty.INSTANCE);
-    }
-    HedgePolicy policy = calls.getRefillPolicy();
-    List<NodeRef> nodes = new ArrayList<>(replicas);
-    nodes.sort(
-        isRepeated
-            ? Comparator.comparing(node -> !policy.getState(node).acceptsHedges())
-            : Comparator.comparing(policy::getState));
-    // The followers take turns, so that a retry does not return to one that lags.
-    Collections.rotate(replicas.subList(1, replicas.size()), 1);
-    QueryBatch<EpochReader> batch = new QueryBatch<>(readers, reader -> reader.query);
-    ReadRequest request =
-        batch.createRequest(
-            groupId,
-            record.epoch(),
-            sampler.takeKeys(),
-            unvalidatedReadCount,
-            canAttachBlobs()
-                ? batch.listContentQueries(reader -> reader.contentRequest)
-                : List.of());
-    unvalidatedReadCount = 0;
-    CompletableFuture<ReadResponse> call =
-        policy.callAnyNode(
-            nodes,
-            node ->
-                calls.callInEpoch(
-                    groupId,
-                    record.epoch(),
-                    node,
-                    MetadataRpc.READ,
-                    request,
-                    HedgePolicy.CALL_TIMEOUT_MILLIS),
-            () -> {});
-    Futures.onComplete(
-        call,
-        response ->
-            (isRepeated ? repeatedRefills : refills).requeue(distributeEntries(batch, response)),
-        _ -> notifyReaders(readers, EpochReader::onFailure));
-    return call;
-  }
-
   /** Returns the readers whose results did not fit {@code response}. */
   private List<EpochReader> distributeEntries(
       QueryBatch<EpochReader> batch, ReadResponse response) {
@@ -311,6 +278,72 @@ final class EpochChannel {
   private void notifyReaders(List<EpochReader> readers, Consumer<EpochReader> callback) {
     for (EpochReader reader : readers) {
       loop.deliverResult(reader.executor, () -> callback.accept(reader));
+    }
+  }
+
+  private final class RefillQueue {
+    private final Target target;
+    private final QueryQueue<EpochReader> queue;
+
+    RefillQueue(Target target) {
+      this.target = target;
+      queue = new QueryQueue<>(loop, target == Target.FOLLOWER ? "followerRefills" : "refills", reader -> reader.query, this::sendRefills);
+    }
+
+    void add(EpochReader reader) {
+      queue.add(reader);
+    }
+
+    private CompletableFuture<?> sendRefills(List<EpochReader> readers) {
+      dropObsoleteReaders(readers);
+      if (readers.isEmpty()) {
+        return completedFuture(Empty.INSTANCE);
+      }
+      QueryBatch<EpochReader> batch = new QueryBatch<>(readers, reader -> reader.query);
+      ReadRequest request = createRequest(batch);
+      CompletableFuture<ReadResponse> call =
+          calls.getRefillPolicy().callAnyNode(orderReplicas(), node -> callReplica(node, request), () -> {});
+      Futures.onComplete(
+          call,
+          response -> queue.requeue(distributeEntries(batch, response)),
+          _ -> notifyReaders(readers, EpochReader::onFailure));
+      return call;
+    }
+
+    private List<NodeRef> orderReplicas() {
+      HedgePolicy policy = calls.getRefillPolicy();
+      List<NodeRef> nodes = new ArrayList<>(replicas);
+      if (target == Target.FOLLOWER) {
+        NodeRef follower = router.selectFollower();
+        nodes.remove(follower);
+        nodes.addFirst(follower);
+      }
+      nodes.sort(
+          target == Target.LEADER
+              ? Comparator.comparing(node -> !policy.getState(node).acceptsHedges())
+              : Comparator.comparing(policy::getState));
+      // The followers take turns, so that a retry does not return to one that lags.
+      Collections.rotate(replicas.subList(1, replicas.size()), 1);
+      return nodes;
+    }
+
+    /** Only the leader uses the reports of the group's load. */
+    private ReadRequest createRequest(QueryBatch<EpochReader> batch) {
+      List<MetadataRpc.ContentQuery> contentQueries =
+          canAttachBlobs() ? batch.listContentQueries(reader -> reader.contentRequest) : List.of();
+      if (target == Target.FOLLOWER) {
+        return batch.createRequest(groupId, record.epoch(), List.of(), 0, contentQueries);
+      }
+      int readCount = unvalidatedReadCount;
+      unvalidatedReadCount = 0;
+      return batch.createRequest(groupId, record.epoch(), sampler.takeKeys(), readCount, contentQueries);
+    }
+
+    private CompletableFuture<ReadResponse> callReplica(NodeRef node, ReadRequest request) {
+      return router.measureCall(
+          node,
+          calls.callInEpoch(
+              groupId, record.epoch(), node, MetadataRpc.READ, request, HedgePolicy.CALL_TIMEOUT_MILLIS));
     }
   }
 }

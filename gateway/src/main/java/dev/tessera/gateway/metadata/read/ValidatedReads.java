@@ -130,6 +130,11 @@ public final class ValidatedReads {
     private @Nullable CacheEntry entry;
     private long minVersion;
     private long floor;
+
+    /** The leader has applied each write of this query that an entry up to this version shows. */
+    private long provenVersion;
+
+    private boolean hasRecentWrite;
     private boolean confirmed;
     private boolean validated;
     private boolean refilling;
@@ -202,6 +207,10 @@ public final class ValidatedReads {
       confirmed = true;
       minVersion = Math.max(marker, arrivalVersion);
       floor = response.floor();
+      // The marker bounds only the writes that the witness had seen.
+      provenVersion =
+          marker <= response.appliedVersion() ? response.highWatermark() : response.appliedVersion();
+      hasRecentWrite = marker >= response.appliedVersion();
       checkEntry();
     }
 
@@ -244,7 +253,11 @@ public final class ValidatedReads {
 
     private void startRefill() {
       markMissed();
-      channel.requestRefill(this);
+      if (hasRecentWrite) {
+        channel.requestRefill(this);
+      } else {
+        channel.requestRefillFromAnyReplica(this);
+      }
     }
 
     private void markMissed() {
@@ -283,7 +296,7 @@ public final class ValidatedReads {
       } else if (!validated) {
         channel.requestValidation(this);
       } else if (refilled != null && refilled.asOf() >= Math.max(minVersion, floor)) {
-        if (refilled.asOf() <= channel.getCommittedVersion()) {
+        if (refilled.asOf() <= Math.max(provenVersion, channel.getCommittedVersion())) {
           acceptFollowerEntry(refilled);
         } else {
           channel.requestValidation(this);

@@ -1,0 +1,156 @@
+package dev.tessera.gateway.metadata.read;
+
+import dev.tessera.gateway.metadata.MetadataClient;
+import java.util.stream.IntStream;
+import dev.tessera.protocol.Versions;
+import org.junit.jupiter.api.Test;
+import dev.tessera.protocol.metadata.QueryResult;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.rpc.RpcMethod;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.gateway.metadata.Requester;
+import java.util.Collections;
+import dev.tessera.rpc.WireVersions;
+import java.util.List;
+import dev.tessera.rpc.NodeRef;
+import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tessera.gateway.metadata.MockGroup;
+import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
+import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
+import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
+import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
+import org.junit.jupiter.api.BeforeEach;
+
+/** One miss a millisecond in a group whose replicas differ in speed. No call is overdue. */
+class FollowerRefillTest extends MockGroup {
+  private static final long APPLIED_VERSION = Versions.getOpenVersion(1) + 10;
+  private static final int READ_COUNT = 2_000;
+  private static final List<NodeRef> REPLICAS =
+      IntStream.range(0, 3).mapToObj(index -> new NodeRef(11 + index, "" + index)).toList();
+
+  private final MetadataClient client = createClient(new SimpleMeterRegistry());
+
+  /** By replica, of which the first leads. */
+  private final long[] latencyMillis = {2, 2, 2};
+
+  private final int[] refillCounts = new int[3];
+  private final long[] busyUntilMillis = new long[3];
+
+  /** The time for which each query occupies a replica. */
+  private long serviceMillis;
+
+  private int replicaIndex;
+  private int keyCount;
+  private int validatedCount;
+
+  @BeforeEach
+  void setWireVersion() {
+    wireVersion = WireVersions.VERSION_4;
+  }
+
+  @Test
+  void asksOnlyAFastLeader() {
+    readKeys();
+    assertThat(refillCounts).containsExactly(READ_COUNT, 0, 0);
+  }
+
+  @Test
+  void leavesASlowLeaderUntilItRecovers() {
+    latencyMillis[0] = 18;
+    readKeys();
+    assertThat(readKeys()).as("mean latency").isLessThan(4);
+    assertThat(refillCounts[0]).isBetween(1, READ_COUNT / 10);
+    assertThat(validatedCount)
+        .as("a follower that is ahead of the applied version needs no second validation")
+        .isEqualTo(refillCounts[1] + refillCounts[2]);
+
+    latencyMillis[0] = 2;
+    readKeys();
+    readKeys();
+    assertThat(refillCounts).containsExactly(READ_COUNT, 0, 0);
+  }
+
+  @Test
+  void avoidsASlowFollowerToo() {
+    latencyMillis[0] = 18;
+    latencyMillis[2] = 18;
+    readKeys();
+    readKeys();
+    assertThat(refillCounts[1]).isGreaterThan(READ_COUNT * 85 / 100);
+  }
+
+  @Test
+  void onlyProbesFollowersThatAreAsSlowAsTheLeader() {
+    Arrays.fill(latencyMillis, 18);
+    readKeys();
+    readKeys();
+    assertThat(refillCounts[0]).isGreaterThan(READ_COUNT * 95 / 100);
+  }
+
+  @Test
+  void spreadsTwiceTheLoadThatTheLeaderCanServe() {
+    serviceMillis = 2;
+    readKeys();
+    assertThat(readKeys()).as("mean latency").isLessThan(15);
+  }
+
+  /** Returns the mean latency in milliseconds. */
+  private double readKeys() {
+    Arrays.fill(refillCounts, 0);
+    validatedCount = 0;
+    List<CompletableFuture<Long>> latencies = new ArrayList<>();
+    for (int count = 0; count < READ_COUNT; count++) {
+      long startMillis = scheduler.getMillis();
+      latencies.add(
+          client
+              .getObject(ObjectKey.of(1, "key" + keyCount++), Requester.ALWAYS_WAITING)
+              .thenApply(_ -> scheduler.getMillis() - startMillis));
+      scheduler.advanceClock(1);
+    }
+    scheduler.advanceClock(100);
+    assertThat(latencies).allMatch(CompletableFuture::isDone);
+    return latencies.stream().mapToLong(CompletableFuture::join).average().orElseThrow();
+  }
+
+  @Override
+  public EpochRecord getRecord() {
+    return new EpochRecord(1, false, 1, REPLICAS.getFirst(), RECORD.ranges(), RECORD.witness(), REPLICAS);
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    if (request instanceof ReadRequest) {
+      replicaIndex = Integer.parseInt(address);
+    }
+    return super.call(address, method, request, timeoutMillis);
+  }
+
+  @Override
+  public void handleRequest(Object request, CompletableFuture<Object> response) {
+    if (request instanceof ReadRequest read) {
+      int queryCount = read.queries().size();
+      refillCounts[replicaIndex] += queryCount;
+      busyUntilMillis[replicaIndex] =
+          Math.max(busyUntilMillis[replicaIndex], scheduler.getMillis()) + serviceMillis * queryCount;
+      ReadResponse result =
+          new ReadResponse(
+              APPLIED_VERSION + replicaIndex,
+              Collections.nCopies(queryCount, new QueryResult.Absent()),
+              replicaIndex == 0);
+      scheduler.schedule(
+          busyUntilMillis[replicaIndex] - scheduler.getMillis() + latencyMillis[replicaIndex],
+          () -> response.complete(result));
+    } else {
+      int readCount = ((ValidateRequest) request).hashes().length / ValidateRequest.HASHES_PER_READ;
+      validatedCount += readCount;
+      scheduler.schedule(
+          1,
+          () -> response.complete(new ValidateResponse(APPLIED_VERSION + 2, new long[readCount], 0, APPLIED_VERSION)));
+    }
+  }
+}
