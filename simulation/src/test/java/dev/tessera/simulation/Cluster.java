@@ -30,6 +30,11 @@ final class Cluster {
   private final List<StorageNode> storageNodes = new ArrayList<>();
   private final List<WitnessNode> witnesses = new ArrayList<>();
   private final List<GatewayNode> gateways = new ArrayList<>();
+  private final List<BlobNode> blobNodes = new ArrayList<>();
+
+  /** Empty unless the gateways store blobs. */
+  private final List<Volume> fleetVolumes = new ArrayList<>();
+
   private final List<Node> nodes = new ArrayList<>();
   private final List<SimulatedGroup> groups = new ArrayList<>();
   private final List<GroupPlacement> placements = new ArrayList<>();
@@ -92,10 +97,14 @@ final class Cluster {
   /**
    * Starts a storage node for each of the ranges between {@code boundaries}, as the preferred
    * leader of that range's group. Three storage nodes form a cell, which has all replicas of their
-   * groups.
+   * groups. Each cell and every three blob nodes have a volume.
    */
   void startFleet(
-      int gatewayCount, int witnessCount, List<ObjectKey> boundaries, BatchPolicy policy) {
+      int gatewayCount,
+      int witnessCount,
+      int blobNodeCount,
+      List<ObjectKey> boundaries,
+      BatchPolicy policy) {
     int groupCount = boundaries.size() + 1;
     IntStream.range(0, groupCount)
         .forEach(index -> storageNodes.add(new StorageNode(this, "storage" + index)));
@@ -103,8 +112,22 @@ final class Cluster {
         .forEach(index -> witnesses.add(new WitnessNode(this, "witness" + index)));
     IntStream.range(0, gatewayCount)
         .forEach(index -> gateways.add(new GatewayNode(this, "gateway" + index, policy)));
-    Stream.of(storageNodes, witnesses, gateways).forEach(nodes::addAll);
+    IntStream.range(0, blobNodeCount)
+        .forEach(index -> blobNodes.add(new BlobNode(this, "blobs" + index)));
+    storageNodes.forEach(Node::start);
+    List<NodeRef> hosts =
+        Stream.concat(
+                storageNodes.stream().map(StorageNode::getSelf),
+                blobNodes.stream().map(BlobNode::getSelf))
+            .toList();
+    for (int index = 0; index < hosts.size(); index += REPLICA_COUNT) {
+      fleetVolumes.add(
+          new Volume(
+              fleetVolumes.size() + 1, 1, hosts.subList(index, index + REPLICA_COUNT), true));
+    }
+    Stream.of(witnesses, gateways, blobNodes).forEach(nodes::addAll);
     nodes.forEach(Node::start);
+    nodes.addAll(storageNodes);
     for (int index = 0; index < groupCount; index++) {
       int cellIndex = index - index % REPLICA_COUNT;
       List<NodeRef> replicas = new ArrayList<>();
@@ -182,7 +205,11 @@ final class Cluster {
     }
     Volume volume = new Volume(VOLUME_ID, 1, placements.getFirst().initialVoters(), true);
     return new ClusterMap(
-        ++mapVersion, infos, List.copyOf(placements), List.of(volume), WireVersions.VERSION_4);
+        ++mapVersion,
+        infos,
+        List.copyOf(placements),
+        hasBlobs() ? fleetVolumes : List.of(volume),
+        WireVersions.VERSION_4);
   }
 
   private static NodeInfo describeNode(WitnessNode node, NodeInfo.Role role) {
@@ -234,6 +261,14 @@ final class Cluster {
 
   List<WitnessNode> getWitnesses() {
     return witnesses;
+  }
+
+  boolean hasBlobs() {
+    return !fleetVolumes.isEmpty();
+  }
+
+  List<BlobNode> getBlobNodes() {
+    return blobNodes;
   }
 
   List<GatewayNode> getGateways() {

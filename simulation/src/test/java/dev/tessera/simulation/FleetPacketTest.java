@@ -6,6 +6,7 @@ import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.witness.WitnessRpc;
@@ -16,13 +17,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Counts the packets that gateways exchange with each other and with 24 metadata nodes and 6
- * witnesses. A tenth of the requests are writes. Blobs and Raft's own messages are not simulated.
+ * witnesses. The requests are 53% GETs and 37% HEADs of objects with one small blob, 9% PUTs and 1%
+ * DELETEs. Raft's own messages are not simulated.
  */
 class FleetPacketTest {
   private static final int GROUP_COUNT = 24;
@@ -37,7 +39,10 @@ class FleetPacketTest {
   /** Together they exceed a gateway's cache, and fit the caches of the storage nodes. */
   private static final int KEYS_PER_GROUP = 48;
 
+  private int blobNodeCount;
   private int witnessCallCount;
+  private int blobReadCallCount;
+  private int blobWriteCallCount;
   private final Simulator simulator = new Simulator(1, false);
   private final SimulatedNetwork network = new SimulatedNetwork(simulator, this::observeRequest);
   private final Cluster cluster = new Cluster(simulator, network);
@@ -50,18 +55,22 @@ class FleetPacketTest {
    */
   private record Counts(double gatewayPackets, double storagePackets, long maxFanIn) {}
 
-  @Test
-  void needsFewPacketsPerRequest() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 96})
+  void needsFewPacketsPerRequest(int blobOnlyNodeCount) {
+    blobNodeCount = blobOnlyNodeCount;
+
     Counts counts = countPackets(48, /* poolSize= */ 0, REQUESTS_PER_MILLISECOND);
 
     assertThat(counts.gatewayPackets()).isBetween(0.4, 0.55);
+    assertThat(sumPackets(cluster.getBlobNodes())).isZero();
   }
 
   /** Each gateway serves 15,000 requests/s. */
   @ParameterizedTest
   @CsvSource({
     "32, 0, 1.00, 0.86, 32",
-    "32, 8, 0.70, 0.14, 4",
+    "32, 8, 0.72, 0.17, 4",
     "100, 0, 1.00, 0.86, 100",
     "100, 8, 0.72, 0.17, 17",
   })
@@ -85,6 +94,7 @@ class FleetPacketTest {
     cluster.startFleet(
         gatewayCount,
         WITNESS_COUNT,
+        blobNodeCount,
         IntStream.range(1, GROUP_COUNT).mapToObj(group -> createKey(group, "")).toList(),
         new FixedBatchPolicy(DELAY_MILLIS * 1_000_000L, /* areCallsCheap= */ false));
     simulator.runFor(8_000);
@@ -92,6 +102,8 @@ class FleetPacketTest {
     sendRequests(50, requestsPerMillisecond, results);
     int warmUpCount = results.size();
     witnessCallCount = 0;
+    blobReadCallCount = 0;
+    blobWriteCallCount = 0;
     packets.resetCounts();
     sendRequests(MEASURED_MILLIS, requestsPerMillisecond, results);
     int requestCount = results.size() - warmUpCount;
@@ -105,6 +117,8 @@ class FleetPacketTest {
                 .max()
                 .orElseThrow());
     assertThat(witnessCallCount).isBetween(1, gatewayCount * WITNESS_COUNT * flushCount);
+    assertThat(blobWriteCallCount).isGreaterThan(requestCount / 50);
+    assertThat(blobReadCallCount).as("blobs come with their records").isLessThan(requestCount / 50);
     simulator.runFor(500);
 
     System.out.println("gatewayCount=" + gatewayCount + " poolSize=" + poolSize + " " + counts);
@@ -117,6 +131,8 @@ class FleetPacketTest {
         || request instanceof WitnessRpc.GroupRequests) {
       witnessCallCount++;
     }
+    blobReadCallCount += method.equals(BlobRpc.READ_SMALL_BLOBS) ? 1 : 0;
+    blobWriteCallCount += method.equals(BlobRpc.WRITE_SMALL_BLOBS) ? 1 : 0;
     return _ -> {};
   }
 
@@ -129,17 +145,24 @@ class FleetPacketTest {
     for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis++) {
       for (GatewayNode gateway : cluster.getGateways()) {
         for (int count = 0; count < requestsPerMillisecond; count++) {
-          results.add(gateway.sendRequest(this::startOperation));
+          results.add(gateway.sendRequest(client -> startOperation(gateway, client)));
         }
       }
       simulator.runFor(1);
     }
   }
 
-  private CompletableFuture<?> startOperation(MetadataClient client) {
+  private CompletableFuture<?> startOperation(GatewayNode gateway, MetadataClient client) {
     ObjectKey key =
         createKey(simulator.drawInt(0, GROUP_COUNT - 1), "" + simulator.drawInt(1, KEYS_PER_GROUP));
-    return simulator.drawBoolean(0.1)
+    SmallObjects objects = new SmallObjects(client, gateway.getBlobClient(client));
+    int percentile = simulator.drawInt(0, 99);
+    if (percentile < 53) {
+      return objects.getObject(key);
+    } else if (percentile < 62) {
+      return objects.putObject(key);
+    }
+    return percentile == 62
         ? client.writeMutation(
             new Mutation.DeleteObject(key, Condition.NONE),
             WriteSource.withoutClient(client.createDeadline()))

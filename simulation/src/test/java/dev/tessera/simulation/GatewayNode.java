@@ -1,6 +1,10 @@
 package dev.tessera.simulation;
 
 import dev.tessera.cache.BlobCache;
+import dev.tessera.gateway.blob.BlobClient;
+import dev.tessera.gateway.blob.BlobQueues;
+import dev.tessera.gateway.blob.ReplicatedBlobClient;
+import dev.tessera.gateway.blob.VolumeDirectory;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.client.MetadataQueues;
 import dev.tessera.gateway.metadata.client.ValidatingMetadataClient;
@@ -11,6 +15,7 @@ import dev.tessera.gateway.pool.OwnerTasks;
 import dev.tessera.gateway.pool.PoolMembership;
 import dev.tessera.gateway.pool.PoolQueues;
 import dev.tessera.gateway.pool.PoolServer;
+import dev.tessera.gateway.pool.PooledBlobClient;
 import dev.tessera.gateway.pool.ReceivedBlobs;
 import dev.tessera.gateway.pool.WriteRelayClient;
 import dev.tessera.protocol.ObjectKey;
@@ -18,6 +23,7 @@ import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.pool.PoolRpc;
+import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
@@ -28,9 +34,12 @@ import dev.tessera.rpc.batch.BatchPolicy;
 import dev.tessera.rpc.batch.FixedBatchPolicy;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /**
@@ -40,6 +49,9 @@ import java.util.function.Function;
 final class GatewayNode extends Node {
   /** Small enough that the ring buffers wrap around. */
   private static final long CACHE_BYTES = 64 << 10;
+
+  /** Large enough that no blob is evicted during a read. */
+  private static final long BLOB_CACHE_BYTES = 1 << 20;
 
   private static final int LOOP_COUNT = 2;
 
@@ -62,6 +74,11 @@ final class GatewayNode extends Node {
   private BatchPolicy policy;
   private int nodeId;
   private MetadataCache cache;
+  private BlobCache blobCache;
+
+  /** Empty unless the cluster has blobs. */
+  private final Map<MetadataClient, BlobClient> blobClients = new HashMap<>();
+
   private Scheduler sharedScheduler;
 
   private final List<EventLoop> loops = new ArrayList<>();
@@ -81,7 +98,8 @@ final class GatewayNode extends Node {
     directory =
         new GroupDirectory(control, createClient(control), this::getMap, this::closeConnections);
     directory.start();
-    cache = new MetadataCache(CACHE_BYTES, Arena.ofAuto(), cluster.getMetrics());
+    blobCache = new BlobCache(BLOB_CACHE_BYTES, Arena.ofAuto());
+    cache = new MetadataCache(CACHE_BYTES, blobCache, Arena.ofAuto(), cluster.getMetrics());
     BatchPolicy currentPolicy =
         new BatchPolicy() {
           @Override
@@ -101,20 +119,55 @@ final class GatewayNode extends Node {
     MetadataQueues shared =
         createQueues(
             sharedLoop, pool == null ? createClient(sharedScheduler) : new WriteRelayClient(pool));
+    Function<BatchLoop, ReplicatedBlobClient> createBlobClient =
+        cluster.hasBlobs() ? createBlobQueues(sharedLoop) : _ -> null;
     loops.clear();
     for (int index = 0; index < LOOP_COUNT; index++) {
       Scheduler loop = getProcess().createThread();
-      ValidatingMetadataClient client = createMetadataClient(loop, currentPolicy, shared);
+      BatchLoop local = BatchLoop.createLocal(loop, currentPolicy, cluster.getMetrics());
+      ValidatingMetadataClient client = createMetadataClient(local, shared);
+      ReplicatedBlobClient blobs = createBlobClient.apply(local);
+      if (blobs != null) {
+        blobClients.put(
+            client, pool == null ? blobs : new PooledBlobClient(local, pool, directory, blobs));
+      }
       if (pool != null) {
-        client.joinPool(
-            pool, new ReceivedBlobs(new BlobCache(CACHE_BYTES, Arena.ofAuto()), CACHE_BYTES));
+        client.joinPool(pool, new ReceivedBlobs(blobCache, BLOB_CACHE_BYTES));
       }
       loops.add(new EventLoop(loop, client));
     }
     if (pool != null) {
-      startPoolServer(
-          pool, createMetadataClient(getProcess().getServerThread(), currentPolicy, shared));
+      BatchLoop local =
+          BatchLoop.createLocal(
+              getProcess().getServerThread(), currentPolicy, cluster.getMetrics());
+      startPoolServer(pool, createMetadataClient(local, shared), createBlobClient.apply(local));
     }
+  }
+
+  /** Creates the shared queues, and returns the factory of the event loops' clients. */
+  private Function<BatchLoop, ReplicatedBlobClient> createBlobQueues(BatchLoop sharedLoop) {
+    VolumeDirectory volumes =
+        new VolumeDirectory(this::getMap, key -> directory.getTable().findOwner(key));
+    AtomicInteger uploadGeneration = new AtomicInteger();
+    Function<BatchLoop, BlobQueues> createQueues =
+        loop ->
+            new BlobQueues(
+                loop,
+                createClient(loop.getScheduler()),
+                simulator.splitRandom(),
+                volumes,
+                () -> CompletableFuture.completedFuture(Empty.INSTANCE),
+                uploadGeneration,
+                cluster.getMetrics());
+    BlobQueues shared = createQueues.apply(sharedLoop);
+    return local ->
+        new ReplicatedBlobClient(
+            createQueues.apply(local), shared, blobCache, cluster.getMetrics());
+  }
+
+  /** Returns the blob client of the event loop that has {@code metadata}. */
+  BlobClient getBlobClient(MetadataClient metadata) {
+    return blobClients.get(metadata);
   }
 
   private PoolQueues createPoolQueues(BatchLoop sharedLoop) {
@@ -127,23 +180,20 @@ final class GatewayNode extends Node {
         cluster.getMetrics());
   }
 
-  /** No simulated client reads or writes a blob, so the owner needs no blob client. */
-  private void startPoolServer(PoolQueues pool, ValidatingMetadataClient client) {
+  /** {@code blobs} is null unless the cluster has blobs. */
+  private void startPoolServer(
+      PoolQueues pool, ValidatingMetadataClient client, ReplicatedBlobClient blobs) {
     Scheduler scheduler = getProcess().getServerThread();
     PoolServer server =
-        new PoolServer(
-            scheduler, new OwnerTasks(scheduler, pool, directory, client, /* blobs= */ null));
+        new PoolServer(scheduler, new OwnerTasks(scheduler, pool, directory, client, blobs));
     getProcess()
         .register(
             PoolRpc.EXCHANGE,
             batch -> CompletableFuture.completedFuture(server.exchangeTasks(batch)));
   }
 
-  private ValidatingMetadataClient createMetadataClient(
-      Scheduler loop, BatchPolicy currentPolicy, MetadataQueues shared) {
-    MetadataQueues local =
-        createQueues(
-            BatchLoop.createLocal(loop, currentPolicy, cluster.getMetrics()), createClient(loop));
+  private ValidatingMetadataClient createMetadataClient(BatchLoop loop, MetadataQueues shared) {
+    MetadataQueues local = createQueues(loop, createClient(loop.getScheduler()));
     return new ValidatingMetadataClient(
         local, shared, simulator.splitRandom(), cluster.getMetrics());
   }

@@ -84,6 +84,7 @@ final class StorageNode extends WitnessNode implements RaftHost {
                 simulator.splitRandom(),
                 cluster.getMetrics(),
                 () -> stolenCpuPercent));
+    service.setLocalBlobs(new SimulatedBlobs(process));
     service.start(process);
     process.register(BlobRpc.DELETE_BLOBS, _ -> completedFuture(Empty.INSTANCE));
     groupHost = new GroupHost(service, this, process.createThread());

@@ -110,7 +110,9 @@ final class BlobWriter {
     WriteQueue local = localQueues.computeIfAbsent(volumes, WriteQueue::new);
     // One hot group can saturate its cell. Without a delay, a blocked queue is how batches form.
     boolean isSaturated = context.loop().isDelaying() && local.batches.isBlocked();
-    return isSaturated && volumes.size() < index.listWritableVolumes().size() ? defaultQueue : local;
+    return isSaturated && volumes.size() < index.listWritableVolumes().size()
+        ? defaultQueue
+        : local;
   }
 
   /**

@@ -1,17 +1,18 @@
 package dev.tessera.gateway.blob;
 
-import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.protocol.blob.AttachedBlob;
-import java.nio.ByteBuffer;
-import java.util.Map;
-import dev.tessera.rpc.NodeRef;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import java.util.HashMap;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.protocol.blob.AttachedBlob;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.rpc.NodeRef;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 
 /** The blobs that a storage node adds to its refills. */
 class AttachedBlobTest extends BlobClusterFixture {
@@ -31,7 +32,8 @@ class AttachedBlobTest extends BlobClusterFixture {
     BlobRef cached = later.keySet().iterator().next();
     List<NodeRef> replicas = cluster.getMap().volumes().getFirst().replicas();
     FaultyNode node =
-        cluster.getNode(replicas.get(VolumeIndex.getPreferredIndex(cached.getBatchId(), replicas)).id());
+        cluster.getNode(
+            replicas.get(VolumeIndex.getPreferredIndex(cached.getBatchId(), replicas)).id());
     List<BlobRef> blobs = List.of(uncached, cached);
 
     try {

@@ -1,40 +1,41 @@
 package dev.tessera.gateway.blob;
 
-import dev.tessera.protocol.cluster.ClusterMap;
-import dev.tessera.protocol.cluster.Volume;
-import dev.tessera.cache.BlobCache;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.lang.foreign.Arena;
-import org.junit.jupiter.api.Test;
-import io.netty.buffer.Unpooled;
-import java.util.concurrent.CompletableFuture;
-import dev.tessera.rpc.Empty;
-import java.util.ArrayList;
-import dev.tessera.protocol.metadata.EpochRecord;
-import dev.tessera.rpc.RpcMethod;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import dev.tessera.protocol.blob.BlobRef;
-import java.util.HashMap;
-import io.micrometer.core.instrument.MeterRegistry;
-import dev.tessera.protocol.ObjectKey;
-import dev.tessera.rpc.batch.BatchLoop;
-import dev.tessera.protocol.blob.BlobRpc;
-import dev.tessera.rpc.WireVersions;
-import java.util.List;
-import dev.tessera.rpc.RpcException;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.tessera.rpc.NodeRef;
-import dev.tessera.rpc.batch.FixedBatchPolicy;
-import dev.tessera.protocol.metadata.WitnessIdentity;
-import java.util.Arrays;
-import dev.tessera.rpc.RpcClient;
-import java.util.SplittableRandom;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.cache.BlobCache;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.WriteBlobs;
 import dev.tessera.protocol.blob.BlobRpc.WriteStatus;
+import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.WitnessIdentity;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
+import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.VirtualScheduler;
+import dev.tessera.rpc.WireVersions;
+import dev.tessera.rpc.batch.BatchLoop;
+import dev.tessera.rpc.batch.FixedBatchPolicy;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.Unpooled;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -84,7 +85,9 @@ class CellWriteTest implements RpcClient {
 
   @Test
   void spreadsLargeBlobs() {
-    assertThat(writeBlobs(BlobRef.MAX_SMALL_LENGTH + 1)).extracting(BlobRef::volumeId).contains(2, 3, 4);
+    assertThat(writeBlobs(BlobRef.MAX_SMALL_LENGTH + 1))
+        .extracting(BlobRef::volumeId)
+        .contains(2, 3, 4);
   }
 
   @Test
@@ -102,7 +105,8 @@ class CellWriteTest implements RpcClient {
     List<BlobRef> blobs = writeBlobs(BLOB_LENGTH);
 
     assertThat(blobs.stream().filter(blob -> blob.volumeId() != CELL_VOLUME_ID))
-        .hasSizeGreaterThanOrEqualTo(fault == Fault.SATURATED_CELL ? blobs.size() / 2 : blobs.size());
+        .hasSizeGreaterThanOrEqualTo(
+            fault == Fault.SATURATED_CELL ? blobs.size() / 2 : blobs.size());
   }
 
   /** The blob with index {@code i} has a key whose leader is replica {@code i % 3}. */
@@ -113,7 +117,8 @@ class CellWriteTest implements RpcClient {
             List.of(),
             List.of(),
             IntStream.rangeClosed(1, 4)
-                .mapToObj(id -> new Volume(id, 1, createNodes(3 * id - 2, 3 * id - 1, 3 * id), true))
+                .mapToObj(
+                    id -> new Volume(id, 1, createNodes(3 * id - 2, 3 * id - 1, 3 * id), true))
                 .toList(),
             wireVersion);
     BlobQueues queues =
@@ -125,7 +130,8 @@ class CellWriteTest implements RpcClient {
             () -> completedFuture(Empty.INSTANCE),
             new AtomicInteger(),
             metrics);
-    BlobClient client = new ReplicatedBlobClient(queues, queues, new BlobCache(1 << 20, Arena.ofAuto()), metrics);
+    BlobClient client =
+        new ReplicatedBlobClient(queues, queues, new BlobCache(1 << 20, Arena.ofAuto()), metrics);
     List<BlobRef> blobs = Arrays.asList(new BlobRef[300]);
     for (int index = 0; index < blobs.size(); index++) {
       client.startWrite(Unpooled.wrappedBuffer(new byte[length]), new Listener(blobs, index));
@@ -155,7 +161,8 @@ class CellWriteTest implements RpcClient {
 
   private EpochRecord findOwner(ObjectKey key) {
     NodeRef leader = groupReplicas.get((int) key.getBucketId() - 1);
-    return new EpochRecord(1, false, 1, leader, List.of(), new WitnessIdentity(leader, 1), groupReplicas);
+    return new EpochRecord(
+        1, false, 1, leader, List.of(), new WitnessIdentity(leader, 1), groupReplicas);
   }
 
   @Override
@@ -173,7 +180,11 @@ class CellWriteTest implements RpcClient {
             ? WriteStatus.DISK_FULL
             : nodeFault == Fault.NEW_MEMBERSHIP ? WriteStatus.STALE_MEMBERSHIP : WriteStatus.STORED;
     if (nodeFault == Fault.FAILING_NODE) {
-      scheduler.schedule(1, () -> result.completeExceptionally(new RpcException(RpcException.Code.UNAVAILABLE, "Injected")));
+      scheduler.schedule(
+          1,
+          () ->
+              result.completeExceptionally(
+                  new RpcException(RpcException.Code.UNAVAILABLE, "Injected")));
     } else if (nodeFault != Fault.SILENT_NODE) {
       scheduler.schedule(
           fault == Fault.SATURATED_CELL && nodeId <= 3 ? 400 : 2,
@@ -185,7 +196,9 @@ class CellWriteTest implements RpcClient {
   private void recordCachedBlobs(WriteBlobs write) {
     for (int slot = 0; slot < write.lengths().length; slot++) {
       if (write.cache() || (write.cachedSlots() >>> slot & 1) != 0) {
-        BlobRef blob = BlobRef.of(write.volumeId(), write.generation(), write.batchId(), slot, write.lengths()[slot]);
+        BlobRef blob =
+            BlobRef.of(
+                write.volumeId(), write.generation(), write.batchId(), slot, write.lengths()[slot]);
         cachingNodeIds.computeIfAbsent(blob, _ -> new ArrayList<>()).add(write.nodeId());
       }
     }

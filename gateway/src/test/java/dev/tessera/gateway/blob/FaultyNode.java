@@ -1,6 +1,5 @@
 package dev.tessera.gateway.blob;
 
-import dev.tessera.protocol.blob.LocalBlobs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.blob.BlobService;
@@ -9,6 +8,7 @@ import dev.tessera.blob.reference.BlockedSnapshots;
 import dev.tessera.blob.store.SegmentFiles;
 import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.blob.BlobReport;
+import dev.tessera.protocol.blob.LocalBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;

@@ -28,7 +28,10 @@ enum ReadRule implements Rule {
       replaceValue(
           "ValidatedReads", "Math.min(marker, refilled.asOf()) <= appliedVersion", "true")),
   MARKER_PROVES_ONLY_WITNESSED_WRITES(
-      new Patch("ValidatedReads", "? response.highWatermark()", "? ($OFF ? Long.MAX_VALUE : response.highWatermark())")),
+      new Patch(
+          "ValidatedReads",
+          "? response.highWatermark()",
+          "? ($OFF ? Long.MAX_VALUE : response.highWatermark())")),
   FIRST_MARKER_MUST_BE_APPLIED(
       replaceValue("ValidatedReads", "marker <= response.appliedVersion()", "true")),
   ONLY_LEADER_SKIPS_MARKER(

@@ -287,7 +287,12 @@ final class EpochChannel {
 
     RefillQueue(Target target) {
       this.target = target;
-      queue = new QueryQueue<>(loop, target == Target.FOLLOWER ? "followerRefills" : "refills", reader -> reader.query, this::sendRefills);
+      queue =
+          new QueryQueue<>(
+              loop,
+              target == Target.FOLLOWER ? "followerRefills" : "refills",
+              reader -> reader.query,
+              this::sendRefills);
     }
 
     void add(EpochReader reader) {
@@ -302,7 +307,9 @@ final class EpochChannel {
       QueryBatch<EpochReader> batch = new QueryBatch<>(readers, reader -> reader.query);
       ReadRequest request = createRequest(batch);
       CompletableFuture<ReadResponse> call =
-          calls.getRefillPolicy().callAnyNode(orderReplicas(), node -> callReplica(node, request), () -> {});
+          calls
+              .getRefillPolicy()
+              .callAnyNode(orderReplicas(), node -> callReplica(node, request), () -> {});
       Futures.onComplete(
           call,
           response -> queue.requeue(distributeEntries(batch, response)),
@@ -336,14 +343,20 @@ final class EpochChannel {
       }
       int readCount = unvalidatedReadCount;
       unvalidatedReadCount = 0;
-      return batch.createRequest(groupId, record.epoch(), sampler.takeKeys(), readCount, contentQueries);
+      return batch.createRequest(
+          groupId, record.epoch(), sampler.takeKeys(), readCount, contentQueries);
     }
 
     private CompletableFuture<ReadResponse> callReplica(NodeRef node, ReadRequest request) {
       return router.measureCall(
           node,
           calls.callInEpoch(
-              groupId, record.epoch(), node, MetadataRpc.READ, request, HedgePolicy.CALL_TIMEOUT_MILLIS));
+              groupId,
+              record.epoch(),
+              node,
+              MetadataRpc.READ,
+              request,
+              HedgePolicy.CALL_TIMEOUT_MILLIS));
     }
   }
 }

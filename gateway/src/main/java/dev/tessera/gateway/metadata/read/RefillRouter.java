@@ -1,11 +1,12 @@
 package dev.tessera.gateway.metadata.read;
 
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Scheduler;
 import java.util.Arrays;
-import dev.tessera.rpc.Futures;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Shifts a group's refills to its followers while the leader responds much more slowly than they
  * do, because the group is hot or the leader's machine is slow (journal/follower-refills.md). The
@@ -67,7 +68,9 @@ final class RefillRouter {
     return true;
   }
 
-  /** Returns the follower for the next batch of such refills. They take turns unless one is slow. */
+  /**
+   * Returns the follower for the next batch of such refills. They take turns unless one is slow.
+   */
   NodeRef selectFollower() {
     int followerCount = replicas.size() - 1;
     int batchIndex = followerBatchCount;

@@ -209,7 +209,9 @@ public final class ValidatedReads {
       floor = response.floor();
       // The marker bounds only the writes that the witness had seen.
       provenVersion =
-          marker <= response.appliedVersion() ? response.highWatermark() : response.appliedVersion();
+          marker <= response.appliedVersion()
+              ? response.highWatermark()
+              : response.appliedVersion();
       hasRecentWrite = marker >= response.appliedVersion();
       checkEntry();
     }

@@ -1,35 +1,36 @@
 package dev.tessera.gateway.metadata.read;
 
-import dev.tessera.protocol.blob.AttachedBlob;
-import dev.tessera.gateway.metadata.MetadataClient;
-import dev.tessera.protocol.metadata.ContentRequest;
-import dev.tessera.gateway.metadata.ReadListener;
-import java.lang.foreign.Arena;
-import dev.tessera.protocol.Versions;
-import org.junit.jupiter.api.Test;
-import dev.tessera.protocol.metadata.QueryResult;
-import io.netty.buffer.Unpooled;
-import java.util.concurrent.CompletableFuture;
-import dev.tessera.protocol.object.Content;
-import dev.tessera.protocol.blob.BlobRange;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.buffer.ByteBuf;
-import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.protocol.ObjectKey;
-import io.micrometer.core.instrument.MeterRegistry;
-import dev.tessera.protocol.object.ObjectSummary;
-import io.netty.buffer.ByteBufUtil;
-import dev.tessera.rpc.WireVersions;
-import java.util.List;
-import dev.tessera.protocol.object.ObjectRecord;
-import dev.tessera.protocol.metadata.Query;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.MockGroup;
+import dev.tessera.gateway.metadata.ReadListener;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.Versions;
+import dev.tessera.protocol.blob.AttachedBlob;
+import dev.tessera.protocol.blob.BlobRange;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.ContentRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ContentResult;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.object.Content;
+import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
+import dev.tessera.rpc.WireVersions;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.lang.foreign.Arena;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** When a refill carries the blob of a small object. Virtual time. */
 class ContentRefillTest extends MockGroup {
@@ -170,7 +171,10 @@ class ContentRefillTest extends MockGroup {
         new ObjectRecord(
             new ObjectSummary(blob.length(), 0, "etag"),
             new Content(new byte[0], List.of(blob)),
-            List.of(), List.of(), null, null);
+            List.of(),
+            List.of(),
+            null,
+            null);
     QueryResult found = new QueryResult.FoundObject(ObjectRecord.CODEC.encode(object));
     List<ContentResult> contents =
         request.contentQueries().stream()

@@ -1,29 +1,30 @@
 package dev.tessera.gateway.metadata.read;
 
-import dev.tessera.gateway.metadata.MetadataClient;
-import java.util.stream.IntStream;
-import dev.tessera.protocol.Versions;
-import org.junit.jupiter.api.Test;
-import dev.tessera.protocol.metadata.QueryResult;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import dev.tessera.protocol.metadata.EpochRecord;
-import dev.tessera.rpc.RpcMethod;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import dev.tessera.protocol.ObjectKey;
-import dev.tessera.gateway.metadata.Requester;
-import java.util.Collections;
-import dev.tessera.rpc.WireVersions;
-import java.util.List;
-import dev.tessera.rpc.NodeRef;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.MockGroup;
+import dev.tessera.gateway.metadata.Requester;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.Versions;
+import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
+import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
+import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcMethod;
+import dev.tessera.rpc.WireVersions;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** One miss a millisecond in a group whose replicas differ in speed. No call is overdue. */
 class FollowerRefillTest extends MockGroup {
@@ -118,7 +119,8 @@ class FollowerRefillTest extends MockGroup {
 
   @Override
   public EpochRecord getRecord() {
-    return new EpochRecord(1, false, 1, REPLICAS.getFirst(), RECORD.ranges(), RECORD.witness(), REPLICAS);
+    return new EpochRecord(
+        1, false, 1, REPLICAS.getFirst(), RECORD.ranges(), RECORD.witness(), REPLICAS);
   }
 
   @Override
@@ -136,7 +138,8 @@ class FollowerRefillTest extends MockGroup {
       int queryCount = read.queries().size();
       refillCounts[replicaIndex] += queryCount;
       busyUntilMillis[replicaIndex] =
-          Math.max(busyUntilMillis[replicaIndex], scheduler.getMillis()) + serviceMillis * queryCount;
+          Math.max(busyUntilMillis[replicaIndex], scheduler.getMillis())
+              + serviceMillis * queryCount;
       ReadResponse result =
           new ReadResponse(
               APPLIED_VERSION + replicaIndex,
@@ -150,7 +153,10 @@ class FollowerRefillTest extends MockGroup {
       validatedCount += readCount;
       scheduler.schedule(
           1,
-          () -> response.complete(new ValidateResponse(APPLIED_VERSION + 2, new long[readCount], 0, APPLIED_VERSION)));
+          () ->
+              response.complete(
+                  new ValidateResponse(
+                      APPLIED_VERSION + 2, new long[readCount], 0, APPLIED_VERSION)));
     }
   }
 }
