@@ -44,7 +44,7 @@ class CellWriteTest implements RpcClient {
   private static final int CELL_VOLUME_ID = 1;
   private static final int BLOB_LENGTH = 2_000;
 
-  private enum Fault {
+  enum Fault {
     FULL_NODE,
     FAILING_NODE,
     SILENT_NODE,
