@@ -1,5 +1,7 @@
 package dev.tessera.gateway.admission;
 
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import dev.tessera.protocol.KeyHashes;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.rpc.Futures;
@@ -24,11 +26,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Users below their fair share have the higher priority, so the heaviest are shed first. Among
  * equals, it rises with each rejection, so no request starves.
  *
- * <p>If the loop itself is the limit, {@link UserQueues} delays its heaviest users instead.
+ * <p>Long before that, {@link UserQueues} and {@link ResponseQueues} delay the heaviest users, so
+ * that they do not delay the others.
  */
 public class Admission {
   /** The cost of a listing, as a multiple of a point read. */
   public static final int LISTING_COST = 8;
+
+  /** Sending this many bytes costs about as much as a point read. */
+  private static final int BYTES_PER_COST = 16 << 10;
 
   private static final long WINDOW_MILLIS = 100;
   private static final long READ_TARGET_MILLIS = 50;
@@ -87,6 +93,12 @@ public class Admission {
   private final LoopScope reads;
   private final LoopScope writes;
   private final UserQueues userQueues;
+  private final ResponseQueues responses;
+  private final UserUsage usage = new UserUsage();
+  private final ReadCongestion congestion = new ReadCongestion();
+
+  /** The requests and blob reads that wait for the cluster, and the responses that are queued. */
+  private final UserCosts costsInProgress = new UserCosts();
 
   /** The prefixes that have had a waiting write in this window, or whose limit is lowered. */
   private final Map<Integer, QueueLimit> limitsByPrefixHash = new HashMap<>();
@@ -115,17 +127,78 @@ public class Admission {
             metrics.counter("tessera.writes.shed"));
     userQueues =
         new UserQueues(
-            scheduler, reads.users, writes.users, metrics.counter("tessera.requests.deferred"));
+            scheduler, costsInProgress, metrics.counter("tessera.requests.deferred"));
+    responses = new ResponseQueues(scheduler, usage, costsInProgress, userQueues::scheduleStart);
     windowStartMillis = scheduler.getMillis();
   }
 
   /** Returns whether a new request must go to {@link #deferRequest} instead of starting now. */
   public boolean mustWait(Caller caller) {
-    return userQueues.mustWait(caller.hashUser(), advanceWindow());
+    advanceWindow();
+    return userQueues.mustWait(caller.hashUser());
   }
 
   public void deferRequest(Caller caller, Deferred request) {
-    userQueues.addWaiter(caller.hashUser(), request);
+    userQueues.addRequest(caller.hashUser(), request);
+  }
+
+  /**
+   * Returns whether a response with a body of {@code byteCount} bytes may be built and sent now. If
+   * not, pass it to {@link #deferResponse}.
+   */
+  public boolean tryAdmitResponse(Caller caller, long byteCount) {
+    advanceWindow();
+    return responses.trySend(caller.hashUser(), computeCost(byteCount));
+  }
+
+  /** Runs {@code sender}, which must not throw, in a later iteration of the event loop. */
+  public void deferResponse(Caller caller, long byteCount, Runnable sender) {
+    responses.addResponse(caller.hashUser(), computeCost(byteCount), sender);
+  }
+
+  /** Notes the time from the arrival of a GET, HEAD or LIST to the first byte of its response. */
+  public void recordReadLatency(Caller caller, long latencyNanos) {
+    if (usage.isShared() && !usage.isHeavy(caller.hashUser())) {
+      congestion.recordLightRead(latencyNanos);
+    }
+  }
+
+  /** Runs {@code read}, which fetches {@code byteCount} bytes of a download, when its user may. */
+  public <T> CompletableFuture<T> admitBlobRead(
+      Caller caller, int byteCount, Supplier<CompletableFuture<T>> read) {
+    advanceWindow();
+    int userHash = caller.hashUser();
+    int cost = computeCost(byteCount);
+    if (!userQueues.mustWait(userHash)) {
+      return startBlobRead(userHash, cost, read);
+    }
+    CompletableFuture<Boolean> admitted = new CompletableFuture<>();
+    CompletableFuture<T> result = admitted.thenCompose(_ -> startBlobRead(userHash, cost, read));
+    userQueues.addStep(userHash, () -> admitted.complete(true));
+    return result;
+  }
+
+  private <T> CompletableFuture<T> startBlobRead(
+      int userHash, int cost, Supplier<CompletableFuture<T>> read) {
+    beginCall(userHash, cost);
+    return Futures.startOperation(read).whenComplete((_, _) -> endCall(userHash, cost));
+  }
+
+  private void beginCall(int userHash, int cost) {
+    costsInProgress.addCost(userHash, cost);
+    usage.addCost(userHash, cost);
+    if (usage.isHeavy(userHash)) {
+      congestion.recordHeavyCall(cost);
+    }
+  }
+
+  private void endCall(int userHash, int cost) {
+    costsInProgress.addCost(userHash, -cost);
+    userQueues.scheduleStart();
+  }
+
+  private static int computeCost(long byteCount) {
+    return 1 + Math.toIntExact(byteCount / BYTES_PER_COST);
   }
 
   /**
@@ -199,7 +272,9 @@ public class Admission {
       limitsByPrefixHash.values().forEach(QueueLimit::startWindow);
       limitsByPrefixHash.values().removeIf(QueueLimit::isIdle);
       saturation.startWindow(nowMillis - windowStartMillis);
-      userQueues.startPeriod(saturation.wasWindowFull(), nowMillis);
+      boolean wereReadsSlow = congestion.finishPeriod(userQueues.isUncontended());
+      usage.advancePeriods((nowMillis - windowStartMillis) / WINDOW_MILLIS);
+      userQueues.startPeriod(usage.isShared(), saturation.wasWindowFull() || wereReadsSlow);
       windowStartMillis = nowMillis;
     }
     return nowMillis;
@@ -248,6 +323,7 @@ public class Admission {
         scope.addWaitingRequests(1);
       }
       scope.users.addCost(userHash, cost);
+      beginCall(userHash, cost);
     }
 
     @Override
@@ -261,7 +337,7 @@ public class Admission {
       }
       long latencyMillis = scheduler.getMillis() - waitStartMillis;
       scope.users.addCost(userHash, -cost);
-      userQueues.scheduleStart();
+      endCall(userHash, cost);
       if (prefixLimit == null || prefixLimit.getWaitingCount() <= QueueLimit.MIN_LIMIT) {
         scope.addWaitingRequests(-1);
       }

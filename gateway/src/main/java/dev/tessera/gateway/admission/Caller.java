@@ -2,7 +2,10 @@ package dev.tessera.gateway.admission;
 
 /** What {@link Admission} needs to know of a request to give it a priority. */
 public interface Caller {
-  /** Returns a hash of the request's session, or else of its access key. */
+  /** The user of all requests without a valid signature. */
+  int ANONYMOUS_USER = Integer.MIN_VALUE;
+
+  /** Returns a hash of the request's session or access key, or else {@link #ANONYMOUS_USER}. */
   int hashUser();
 
   /** Returns a hash that is equal for all attempts of the request. */

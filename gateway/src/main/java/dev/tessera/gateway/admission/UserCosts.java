@@ -4,7 +4,9 @@ package dev.tessera.gateway.admission;
 final class UserCosts {
   private static final int SLOT_BITS = 12;
 
-  private final int[] costsBySlot = new int[1 << SLOT_BITS];
+  static final int SLOT_COUNT = 1 << SLOT_BITS;
+
+  private final int[] costsBySlot = new int[SLOT_COUNT];
   private long totalCost;
   private int userCount;
 
@@ -30,7 +32,7 @@ final class UserCosts {
     return (long) getCost(userHash) * userCount < totalCost;
   }
 
-  private static int selectSlot(int userHash) {
+  static int selectSlot(int userHash) {
     return (userHash * 0x9e3779b9) >>> (Integer.SIZE - SLOT_BITS);
   }
 }

@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.Queue;
 
 /**
- * Shares a saturated event loop among its users. A loop serves its ready requests in the order of
- * their arrival, so one user with hundreds in progress delays all others by that many. Such a
- * user's further requests therefore wait here, and it keeps only as many in progress as it takes to
- * keep the loop busy.
+ * Limits what a heavy user has in progress. The event loop, the connections to the storage nodes and
+ * their thread pools all serve in the order of arrival, so one user with hundreds of requests in
+ * progress delays all others by that many. Such a user's further requests and blob reads therefore
+ * wait here, and it keeps only as many in progress as cause no congestion.
  */
 final class UserQueues {
   /** A smaller window would leave too few requests for a batch. */
@@ -23,19 +23,18 @@ final class UserQueues {
   /** A request that has waited longer is shed. The connection limit bounds their number. */
   static final long MAX_WAIT_MILLIS = 2_000;
 
+  /** The smallest window, and a blob read that has started when it was almost full. */
+  private static final int MAX_UNCONTENDED_COST = 3 * MIN_WINDOW_COST;
+
   private static final int UNLIMITED_COST = 1 << 20;
 
   /** A user waits only if it has at least this fraction of all requests' cost, as a divisor. */
   private static final int HEAVY_SHARE_DIVISOR = 4;
 
-  /** A user that has been alone for this long delays nobody. */
-  private static final long SHARED_MILLIS = 2_000;
-
-  private record Waiter(Admission.Deferred request, long startMillis) {}
+  private record Waiter(Admission.Deferred request, long deadlineMillis) {}
 
   private final Scheduler scheduler;
-  private final UserCosts reads;
-  private final UserCosts writes;
+  private final UserCosts costs;
   private final Counter deferredRequests;
   private final Map<Integer, Queue<Waiter>> waitersByUser = new HashMap<>();
 
@@ -43,38 +42,43 @@ final class UserQueues {
   private int windowCost = UNLIMITED_COST;
 
   private int peakCost;
-  private int lastUserHash;
-  private long sharedUntilMillis = Long.MIN_VALUE;
-  private boolean hasUser;
   private boolean isStartScheduled;
 
-  UserQueues(Scheduler scheduler, UserCosts reads, UserCosts writes, Counter deferredRequests) {
+  /** {@code costs} has all that the users have in progress. */
+  UserQueues(Scheduler scheduler, UserCosts costs, Counter deferredRequests) {
     this.scheduler = scheduler;
-    this.reads = reads;
-    this.writes = writes;
+    this.costs = costs;
     this.deferredRequests = deferredRequests;
   }
 
-  /** Notes a new request of the user, and returns whether it has to wait. */
-  boolean mustWait(int userHash, long nowMillis) {
-    if (hasUser && userHash != lastUserHash) {
-      sharedUntilMillis = nowMillis + SHARED_MILLIS;
-    }
-    hasUser = true;
-    lastUserHash = userHash;
-    int cost = getCost(userHash);
+  /** Notes new work of the user, and returns whether it has to wait. */
+  boolean mustWait(int userHash) {
+    int cost = costs.getCost(userHash);
     peakCost = Math.max(peakCost, cost);
     return (!waitersByUser.isEmpty() && waitersByUser.containsKey(userHash))
-        || (cost >= windowCost
-            && (long) HEAVY_SHARE_DIVISOR * cost >= reads.getTotalCost() + writes.getTotalCost());
+        || (cost >= windowCost && (long) HEAVY_SHARE_DIVISOR * cost >= costs.getTotalCost());
   }
 
-  void addWaiter(int userHash, Admission.Deferred request) {
+  void addRequest(int userHash, Admission.Deferred request) {
     deferredRequests.increment();
-    waitersByUser
-        .computeIfAbsent(userHash, _ -> new ArrayDeque<>())
-        .add(new Waiter(request, scheduler.getMillis()));
-    scheduleStart();
+    addWaiter(userHash, new Waiter(request, scheduler.getMillis() + MAX_WAIT_MILLIS));
+  }
+
+  /** Adds a step of a request that has started. It is never shed, so its request can finish. */
+  void addStep(int userHash, Runnable step) {
+    Admission.Deferred deferred =
+        new Admission.Deferred() {
+          @Override
+          public void start() {
+            step.run();
+          }
+
+          @Override
+          public void shed() {
+            throw new IllegalStateException("A step has no deadline");
+          }
+        };
+    addWaiter(userHash, new Waiter(deferred, Long.MAX_VALUE));
   }
 
   /** Starts the waiters that fit, in a task of their own. Call it when a user's cost has fallen. */
@@ -85,18 +89,31 @@ final class UserQueues {
     }
   }
 
+  /** Returns whether no user has had more than the smallest window in progress in this period. */
+  boolean isUncontended() {
+    return peakCost <= MAX_UNCONTENDED_COST;
+  }
+
   /**
-   * Adjusts the window after a period in which the loop had idle time or, if {@code isFull}, none.
+   * Adjusts the window after a period.
+   *
+   * @param isShared whether the loop has several users
+   * @param wasCongested whether the loop had no idle time, or the reads of light users were slow
    */
-  void startPeriod(boolean isFull, long nowMillis) {
-    if (nowMillis >= sharedUntilMillis) {
+  void startPeriod(boolean isShared, boolean wasCongested) {
+    if (!isShared) {
       windowCost = UNLIMITED_COST;
-    } else if (isFull) {
+    } else if (wasCongested) {
       windowCost = Math.max(MIN_WINDOW_COST, Math.min(windowCost, peakCost) * 3 / 4);
     } else {
       windowCost = Math.min(UNLIMITED_COST, windowCost + windowCost / 4);
     }
     peakCost = 0;
+    scheduleStart();
+  }
+
+  private void addWaiter(int userHash, Waiter waiter) {
+    waitersByUser.computeIfAbsent(userHash, _ -> new ArrayDeque<>()).add(waiter);
     scheduleStart();
   }
 
@@ -107,22 +124,18 @@ final class UserQueues {
     for (int userHash : List.copyOf(waitersByUser.keySet())) {
       Queue<Waiter> waiters = requireNonNull(waitersByUser.get(userHash));
       while (!waiters.isEmpty()) {
-        if (nowMillis - waiters.element().startMillis > MAX_WAIT_MILLIS) {
+        if (nowMillis > waiters.element().deadlineMillis) {
           waiters.remove().request.shed();
-        } else if (getCost(userHash) < windowCost) {
+        } else if (costs.getCost(userHash) < windowCost) {
           waiters.remove().request.start();
         } else {
           break;
         }
       }
-      peakCost = Math.max(peakCost, getCost(userHash));
+      peakCost = Math.max(peakCost, costs.getCost(userHash));
       if (waiters.isEmpty()) {
         waitersByUser.remove(userHash);
       }
     }
-  }
-
-  private int getCost(int userHash) {
-    return reads.getCost(userHash) + writes.getCost(userHash);
   }
 }

@@ -1,5 +1,9 @@
 package dev.tessera.gateway.operation;
 
+import dev.tessera.gateway.trace.Stage;
+import dev.tessera.s3.Operation;
+import java.util.EnumSet;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.gateway.operation.bucket.Cors;
@@ -17,6 +21,13 @@ import org.jspecify.annotations.Nullable;
  * headers, and metrics.
  */
 record RequestFinisher(Store store, Cors cors, RequestRecorder recorder) implements Responder {
+  private static final Set<Operation> INTERACTIVE_READS =
+      EnumSet.of(
+          Operation.GET_OBJECT,
+          Operation.HEAD_OBJECT,
+          Operation.LIST_OBJECTS,
+          Operation.LIST_OBJECTS_V2);
+
   @Override
   public void sendResponse(Request request, S3Response response) {
     finishAttempt(request, response, null);
@@ -56,15 +67,26 @@ record RequestFinisher(Store store, Cors cors, RequestRecorder recorder) impleme
     Exchange exchange = request.exchange;
     try {
       request.responseReady.complete(true);
-      if (response == null || !store.transfers().tryReserveDocument(response)) {
-        response =
-            createError(
-                exchange,
-                failure != null
-                    ? failure
-                    : Failures.createUnavailable("Too many large responses are unread."));
+      S3Response outcome =
+          response != null && store.transfers().tryReserveDocument(response)
+              ? response
+              : createError(
+                  exchange,
+                  failure != null
+                      ? failure
+                      : Failures.createUnavailable("Too many large responses are unread."));
+      int byteCount = outcome.getBufferedLength();
+      if (request.isResponseAdmitted || store.admission().tryAdmitResponse(request, byteCount)) {
+        writeResponse(exchange, request, outcome, request.startNanos);
+      } else {
+        request.trace.enterStage(Stage.ADMISSION);
+        store
+            .admission()
+            .deferResponse(
+                request,
+                byteCount,
+                () -> writeResponse(exchange, request, outcome, request.startNanos));
       }
-      writeResponse(exchange, request, response, request.startNanos);
     } catch (RuntimeException | Error defect) {
       exchange.abort(defect);
     }
@@ -78,11 +100,15 @@ record RequestFinisher(Store store, Cors cors, RequestRecorder recorder) impleme
   private void writeResponse(
       Exchange exchange, @Nullable Request request, S3Response response, long startNanos) {
     try {
+      long elapsedNanos = System.nanoTime() - startNanos;
       if (request != null) {
         cors.addHeaders(request.head, response);
+        if (INTERACTIVE_READS.contains(request.operation)) {
+          store.admission().recordReadLatency(request, elapsedNanos);
+        }
       }
-      recorder.recordResponse(exchange, request, response, System.nanoTime() - startNanos);
-    } catch (RuntimeException defect) {
+      recorder.recordResponse(exchange, request, response, elapsedNanos);
+    } catch (RuntimeException | Error defect) {
       // The response still states the outcome of the operation.
       Failures.logDefect(defect, exchange.getRequestId());
     }

@@ -1,5 +1,7 @@
 package dev.tessera.gateway.transfer;
 
+import io.netty.buffer.Unpooled;
+import java.util.function.Supplier;
 import static dev.tessera.gateway.transfer.TransferBudgets.MAX_UNRESERVED_BYTES;
 
 import dev.tessera.gateway.blob.BlobReadListener;
@@ -57,6 +59,7 @@ public final class Download implements ResponseStream {
   private final TransferResources resources;
   private final MemoryBudget budget;
   private final ContentReader reader;
+  private final ReadAdmission admission;
   private final Reservation referenceReservation;
   private final Runnable releaseBlobs;
   private final Queue<Prefetch> prefetches = new ArrayDeque<>(4);
@@ -74,16 +77,23 @@ public final class Download implements ResponseStream {
   private long sendStartMillis;
   private boolean waitingForStorage;
   private boolean slow;
+  private boolean isClosed;
   private int slowSliceBytes;
 
   /** Gets one call: {@code onBlobRead} if the range fits in one buffer, or one of the others. */
-  public interface Listener extends BlobReadListener {
+  public interface Listener extends BlobReadListener, ReadAdmission {
     void onStreamStarted(ByteBuf firstBuffer, ResponseStream rest);
+  }
+
+  /** Decides when a slice of a stream is read. */
+  public interface ReadAdmission {
+    CompletableFuture<ByteBuf> admitRead(int byteCount, Supplier<CompletableFuture<ByteBuf>> read);
   }
 
   private record Prefetch(CompletableFuture<ByteBuf> data, Reservation reservation) {}
 
-  Download(TransferResources resources, ContentReader reader) {
+  Download(TransferResources resources, ContentReader reader, ReadAdmission admission) {
+    this.admission = admission;
     this.resources = resources;
     this.budget = resources.budgets().downloads();
     this.reader = reader;
@@ -108,7 +118,7 @@ public final class Download implements ResponseStream {
       return;
     }
     reader.rewindBytes(first.length());
-    Download download = new Download(resources, reader);
+    Download download = new Download(resources, reader, listener);
     download
         .readNext()
         .whenComplete((data, failure) -> {
@@ -135,6 +145,7 @@ public final class Download implements ResponseStream {
 
   @Override
   public void close() {
+    isClosed = true;
     if (rateCheck != null) {
       rateCheck.cancel(false);
     }
@@ -184,8 +195,14 @@ public final class Download implements ResponseStream {
     prefetchedBytes += slice.length();
     prefetches.add(
         new Prefetch(
-            Futures.startOperation(() -> reader.readSlice(slice)),
+            admission.admitRead(slice.length(), () -> readUnlessClosed(slice)),
             new Reservation(source, slice.length())));
+  }
+
+  private CompletableFuture<ByteBuf> readUnlessClosed(Slice slice) {
+    return isClosed
+        ? CompletableFuture.completedFuture(Unpooled.EMPTY_BUFFER)
+        : Futures.startOperation(() -> reader.readSlice(slice));
   }
 
   /** Returns the connection's next buffer from {@code data}, the rest of the first prefetch. */

@@ -53,6 +53,11 @@ public final class S3Response {
     return status;
   }
 
+  /** Returns the bytes of the body that are in memory: all, or the first buffer of a stream. */
+  public int getBufferedLength() {
+    return content.readableBytes();
+  }
+
   public long getContentLength() {
     return contentLength;
   }

@@ -91,8 +91,15 @@ public final class ListObjectsOperation extends ReadOperation implements Listing
     endMetadataRead(null);
     if (page.entries().isEmpty() && page.next() != null) {
       readPage(page.next());
-    } else {
+      return;
+    }
+    // Writing the XML is most of a listing's work, so it waits too.
+    int byteCount = estimateDocumentBytes(page);
+    request.isResponseAdmitted = true;
+    if (store.admission().tryAdmitResponse(request, byteCount)) {
       sendPage(page);
+    } else {
+      store.admission().deferResponse(request, byteCount, () -> sendPage(page));
     }
   }
 
@@ -138,14 +145,18 @@ public final class ListObjectsOperation extends ReadOperation implements Listing
     return finishResult(xml, page, "true".equals(head.getParameter("fetch-owner")) ? OWNER : "");
   }
 
-  private XmlWriter startResult(ObjectPage page) {
-    int expectedBytes = 512;
+  private static int estimateDocumentBytes(ObjectPage page) {
+    int byteCount = 512;
     for (Entry entry : page.entries()) {
-      expectedBytes += entry.name().length + ENTRY_MARKUP_BYTES;
+      byteCount += entry.name().length + ENTRY_MARKUP_BYTES;
     }
+    return byteCount;
+  }
+
+  private XmlWriter startResult(ObjectPage page) {
     return query
         .writeDelimiterAndEncoding(
-            new XmlWriter("ListBucketResult", expectedBytes)
+            new XmlWriter("ListBucketResult", estimateDocumentBytes(page))
                 .writeElement("Name", request.head.bucket()))
         .writeElement("MaxKeys", query.maxEntries())
         .writeElement("IsTruncated", page.next() != null)

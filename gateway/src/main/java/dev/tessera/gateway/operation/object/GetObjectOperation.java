@@ -1,5 +1,7 @@
 package dev.tessera.gateway.operation.object;
 
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.gateway.blob.BlobMissingException;
@@ -163,6 +165,12 @@ public final class GetObjectOperation extends ReadOperation
   public void onBlobRead(ByteBuf data) {
     changeState(State.READING_CONTENT, State.PROCESSING);
     request.sendResponse(requireNonNull(response).setContent(data));
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> admitRead(
+      int byteCount, Supplier<CompletableFuture<ByteBuf>> read) {
+    return store.admission().admitBlobRead(request, byteCount, read);
   }
 
   @Override

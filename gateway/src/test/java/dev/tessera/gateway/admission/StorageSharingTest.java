@@ -1,0 +1,99 @@
+package dev.tessera.gateway.admission;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessera.rpc.VirtualScheduler;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One user downloads on 256 connections through an idle event loop. Storage is the limit: it serves
+ * one slice per millisecond, and all reads in the order of their arrival, in virtual time.
+ */
+class StorageSharingTest {
+  private static final int SLICE_BYTES = 896 << 10;
+  private static final int CONNECTION_COUNT = 256;
+
+  private final VirtualScheduler scheduler = new VirtualScheduler();
+  private final Admission admission =
+      new Admission(scheduler, () -> 0, new Admission.GatewayLoad(), new SimpleMeterRegistry());
+  private final Caller heavyUser = TestCaller.ofUser(1);
+  private final Caller quietUser = TestCaller.ofUser(2);
+  private long roundTripMillis = 2;
+  private long storageIdleMillis;
+  private int sliceCount;
+  private long longestQuietMillis;
+
+  @Test
+  void keepsTheStorageQueueShortAndStorageBusy() {
+    startDownloads();
+    runQuietUser(5_000);
+    runQuietUser(10_000);
+
+    // In the order of their arrival, its reads would take 256 ms.
+    assertThat(longestQuietMillis).isLessThanOrEqualTo(10);
+    assertThat(sliceCount).isGreaterThan(9_000);
+  }
+
+  @Test
+  void recoversWhenTheClusterBecomesSlowerForAnotherReason() {
+    startDownloads();
+    runQuietUser(5_000);
+    roundTripMillis = 30;
+    runQuietUser(10_000);
+    runQuietUser(10_000);
+
+    // The smallest window would give 330.
+    assertThat(sliceCount).isGreaterThan(9_000);
+  }
+
+  @Test
+  void doesNotLimitAUserThatIsAlone() {
+    startDownloads();
+    scheduler.advanceClock(5_000);
+
+    assertThat(storageIdleMillis - scheduler.getMillis()).isGreaterThan(CONNECTION_COUNT - 10);
+  }
+
+  private void startDownloads() {
+    for (int index = 0; index < CONNECTION_COUNT; index++) {
+      downloadSlice();
+    }
+  }
+
+  private void downloadSlice() {
+    admission
+        .admitBlobRead(heavyUser, SLICE_BYTES, () -> readFromStorage(1))
+        .thenRun(() -> {
+          sliceCount++;
+          downloadSlice();
+        });
+  }
+
+  private CompletableFuture<Boolean> readFromStorage(long serviceMillis) {
+    storageIdleMillis = Math.max(storageIdleMillis, scheduler.getMillis()) + serviceMillis;
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    scheduler.schedule(
+        storageIdleMillis - scheduler.getMillis() + roundTripMillis, () -> result.complete(true));
+    return result;
+  }
+
+  private void runQuietUser(int durationMillis) {
+    sliceCount = 0;
+    longestQuietMillis = 0;
+    for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
+      long startMillis = scheduler.getMillis();
+      Permit permit = requireNonNull(admission.admitRead(quietUser, 1));
+      readFromStorage(0)
+          .thenRun(() -> {
+            permit.release(null);
+            long latencyMillis = scheduler.getMillis() - startMillis;
+            admission.recordReadLatency(quietUser, 1_000_000 * latencyMillis);
+            longestQuietMillis = Math.max(longestQuietMillis, latencyMillis);
+          });
+      scheduler.advanceClock(10);
+    }
+  }
+}
