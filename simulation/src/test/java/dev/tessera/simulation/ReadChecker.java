@@ -44,7 +44,7 @@ final class ReadChecker {
   static String describeObject(ObjectRecord object) {
     return object == null || object.isDeleteMarker()
         ? VersionHistory.ABSENT
-        : object.summary().etag() + " " + object.tags();
+        : object.summary().etag() + " " + object.tags() + " " + object.content().blobs();
   }
 
   static String describeVersions(List<VersionModel.Version> versions) {

@@ -76,6 +76,8 @@ final class ReferenceModel {
       return MutationStatus.NO_SUCH_UPLOAD;
     }
     return switch (mutation) {
+      case Mutation.PutObject put when put.condition().keepsContent() ->
+          replaceMetadata(put, assigned);
       case Mutation.PutObject put -> replaceObject(key, put.object(), put.condition(), assigned);
       case Mutation.DeleteObject delete -> {
         MutationStatus status = checkDeletion(delete);
@@ -135,6 +137,15 @@ final class ReferenceModel {
       uploads.remove(upload.record().uploadId());
     }
     return status;
+  }
+
+  private MutationStatus replaceMetadata(Mutation.PutObject put, VersionInfo assigned) {
+    ObjectRecord source = getObject(put.key());
+    if (assigned != null) {
+      return MutationStatus.CONTENT_REQUIRED;
+    }
+    ObjectRecord copy = source == null ? put.object() : put.object().withContentOf(source);
+    return replaceObject(put.key(), copy, put.condition(), null);
   }
 
   private MutationStatus replaceObject(

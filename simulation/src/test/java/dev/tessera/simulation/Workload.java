@@ -167,12 +167,25 @@ final class Workload {
     }
     ObjectRecord source = model.getObject(key);
     if (choice == 9 && source != null) {
-      // A copy onto the key of its source.
-      return createPut(key, drawCondition(key).withSource(Condition.Source.of(null, source)));
+      return createSelfCopy(key, source);
     }
     return choice < 4
         ? new Mutation.DeleteObject(key, drawCondition(key))
         : createPut(key, drawCondition(key));
+  }
+
+  /** Half of the copies onto the key of their source keep its content. */
+  private Mutation createSelfCopy(ObjectKey key, ObjectRecord source) {
+    Condition condition = drawCondition(key);
+    Condition.Source unchanged = Condition.Source.of(null, source);
+    if (lastId % 2 == 0) {
+      return createPut(key, condition.withSource(unchanged));
+    }
+    Content omitted = new Content(new byte[0], List.of());
+    return new Mutation.PutObject(
+        key,
+        new ObjectRecord(createSummary(key), omitted, List.of(), List.of(), null, null),
+        condition.withSource(unchanged.withKeptContent()));
   }
 
   private Mutation createUploadMutation(List<ReferenceModel.OpenUpload> uploads) {

@@ -1,5 +1,6 @@
 package dev.tessera.simulation.mutant;
 
+import static dev.tessera.simulation.Invariant.REFERENCED_BLOB_RETAINED;
 import static dev.tessera.simulation.Invariant.AGREED_TIME;
 import static dev.tessera.simulation.Invariant.BUCKET_SETTINGS;
 import static dev.tessera.simulation.Invariant.BUCKET_STATE;
@@ -56,6 +57,15 @@ enum StateRule implements Rule {
   ARRIVAL_ENDS_ROW_CACHE(
       replaceValue("GroupStateMachine", "owned.arrivalVersion() == after.version()", "false")),
   COPY_SOURCE_CONDITION(replaceValue("VersionChanges", "source.matches(version)", "true")),
+  KEPT_CONTENT_WITHOUT_VERSIONS(
+      replaceValue("BatchTransaction", "condition.keepsContent() && fence.isVersioned()", "false")),
+  KEPT_CONTENT_NOT_RELEASED(
+      replaceValue("RecordChange", "before == null || keepsContent || inheritsBlobs", "before == null || keepsContent")),
+  KEPT_CONTENT_NOT_CACHED(
+      new Patch(
+          "BatchTransaction",
+          "return replaceMetadata(mutation.key(), requireNonNull(previous), object);",
+          "if ($OFF) { replaceMetadata(mutation.key(), previous, object); slot.setObject(slot.getObject(), mutation); return MutationResult.OK; } $0")),
   DATE_CONFLICT_STORED(
       skipStatement("DateConflicts", "slot.setAdjustedObject(after.withReplacedMillis(")),
   SENT_DATE_COUNTED(
@@ -89,6 +99,9 @@ enum StateRule implements Rule {
               new Mutant(CLOSE_REQUIRES_EVERY_PART, BUCKET_DELETION, BUCKET_STATE),
               new Mutant(REOPEN_CHECKS_WHOLE_RANGE, BUCKET_DELETION, BUCKET_STATE),
               new Mutant(COPY_SOURCE_CONDITION, MOVES, CORRECT_RESULT),
+              new Mutant(KEPT_CONTENT_WITHOUT_VERSIONS, MOVES, CORRECT_RESULT),
+              new Mutant(KEPT_CONTENT_NOT_RELEASED, MOVES, REFERENCED_BLOB_RETAINED),
+              new Mutant(KEPT_CONTENT_NOT_CACHED, MOVES, P2_FRESHNESS),
               new Mutant(DATE_CONFLICT_STORED, WITNESS_FAILOVER, DISTINCT_DATES),
               new Mutant(SENT_DATE_COUNTED, WITNESS_FAILOVER, DISTINCT_DATES),
               new Mutant(DELETED_DATES_KEPT, MOVES, DISTINCT_DATES),
