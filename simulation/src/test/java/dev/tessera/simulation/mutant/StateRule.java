@@ -32,6 +32,7 @@ enum StateRule implements Rule {
       replaceValue("CacheGeneration", "hasPages && RowKeys.isObjectRow(row)", "false")),
   CACHED_COMMON_PREFIX_DROPPED(
       replaceValue("EncodedPage", "commonPrefix != null && change.row() == null", "false")),
+  RANGE_PAGES_SEE_WRITES(skipStatement("CacheGeneration", "rangePages.addBatch(")),
   DELETE_ON_FULL_DISK(replaceValue("VersionChanges", "!batch.deletesWhenFull()", "true")),
   WRITE_OWNERSHIP_CHECK(
       skipStatement("BatchTransaction", "return MutationResult.of(MutationStatus.WRONG_RANGE);")),
@@ -89,6 +90,7 @@ enum StateRule implements Rule {
               new Mutant(READ_OWNERSHIP_CHECK, MOVES, P2_FRESHNESS),
               new Mutant(CACHED_PAGES_PATCHED, WITNESS_FAILOVER, P2_FRESHNESS),
               new Mutant(CACHED_COMMON_PREFIX_DROPPED, WITNESS_FAILOVER, P2_FRESHNESS),
+              new Mutant(RANGE_PAGES_SEE_WRITES, WITNESS_FAILOVER, P2_FRESHNESS),
               new Mutant(DELETE_ON_FULL_DISK, ALL_FAULTS, CORRECT_RESULT),
               new Mutant(WRITE_OWNERSHIP_CHECK, MOVES, CORRECT_RESULT),
               new Mutant(FULL_BATCH_IS_CONTINUED, MOVES, P1_DURABILITY),

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.state.cache;
 
+import dev.tessera.protocol.metadata.Query;
 import dev.tessera.cache.RingCache;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
@@ -46,6 +47,7 @@ public final class CacheGeneration {
 
   private final RingCache entries;
   private final long id;
+  private final RangePages rangePages;
 
   /** Orders fills and batches. Lookups do not take it. */
   private final ReentrantLock lock = new ReentrantLock();
@@ -59,6 +61,7 @@ public final class CacheGeneration {
   CacheGeneration(RingCache entries, long id, long version) {
     this.entries = entries;
     this.id = id;
+    rangePages = new RangePages(entries, this::createKey);
     highWatermark = version;
   }
 
@@ -115,7 +118,10 @@ public final class CacheGeneration {
           addChange(delete.key(), null, version, changesByPrefix);
         }
       }
-      changesByPrefix.forEach((prefix, pageChanges) -> patchPage(prefix, pageChanges, version));
+      changesByPrefix.forEach((prefix, pageChanges) -> {
+        patchPage(prefix, pageChanges, version);
+        rangePages.addBatch(prefix, pageChanges, version);
+      });
       highWatermark = version;
     } finally {
       lock.unlock();
@@ -160,6 +166,19 @@ public final class CacheGeneration {
         () -> {
           hasPages = true;
           putPage(prefix, page, version, 0);
+        });
+  }
+
+  RangePages getRangePages() {
+    return rangePages;
+  }
+
+  void fillRangePage(Query.ListObjects query, byte[] page, ObjectKey lastKey, long version) {
+    fillEntry(
+        version,
+        () -> {
+          hasPages = true;
+          rangePages.putPage(query, page, lastKey, version);
         });
   }
 

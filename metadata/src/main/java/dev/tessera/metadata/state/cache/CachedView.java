@@ -1,5 +1,7 @@
 package dev.tessera.metadata.state.cache;
 
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.KeyRange;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.metadata.EpochRecord;
@@ -55,19 +57,41 @@ public record CachedView(
 
   /** Returns the encoding of the page that {@code scan} would read from this view. */
   public byte[] readPage(Query.ListObjects query, Supplier<ObjectPage> scan) {
-    if (!EncodedPage.isCacheable(query)) {
-      return ObjectPage.CODEC.encode(scan.get());
-    }
-    EncodedPage cached = cache.findPage(query.prefix(), version);
+    boolean isWholePrefix = EncodedPage.isCacheable(query);
+    EncodedPage cached = isWholePrefix ? cache.findPage(query.prefix(), version) : null;
     if (cached != null && cached.coversQuery(query)) {
       return cached.encodeObjectPage();
     }
-    ObjectPage scanned = scan.get();
-    EncodedPage page = EncodedPage.encodeIfCacheable(query.delimiter(), scanned);
-    if (page == null) {
-      return ObjectPage.CODEC.encode(scanned);
+    byte[] rangePage = cache.getRangePages().findPage(query, version);
+    if (rangePage != null) {
+      return rangePage;
     }
-    cache.fillPage(query.prefix(), page, version);
-    return page.encodeObjectPage();
+    ObjectPage scanned = scan.get();
+    EncodedPage page =
+        isWholePrefix ? EncodedPage.encodeIfCacheable(query.delimiter(), scanned) : null;
+    if (page != null) {
+      cache.fillPage(query.prefix(), page, version);
+      return page.encodeObjectPage();
+    }
+    byte[] encoded = ObjectPage.CODEC.encode(scanned);
+    if (cache.getRangePages().countScan(query)) {
+      cache.fillRangePage(query, encoded, findLastDependency(query, scanned), version);
+    }
+    return encoded;
+  }
+
+  /** A page is truncated only while another key follows it, so it depends on that key too. */
+  private ObjectKey findLastDependency(Query.ListObjects query, ObjectPage page) {
+    ObjectKey next = page.next();
+    if (next == null) {
+      return query.range().end();
+    }
+    try (Cursor cursor =
+        RowKeys.getObjectRows(new KeyRange(next, query.range().end())).openCursor(view)) {
+      if (!cursor.isValid()) {
+        throw new IllegalStateException("No key follows the truncated page of query=" + query);
+      }
+      return RowKeys.getObjectKey(cursor.getKey());
+    }
   }
 }
