@@ -1,5 +1,6 @@
 package dev.tessera.cache;
 
+import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -8,7 +9,7 @@ import java.nio.ByteBuffer;
 public final class BlobCache implements AutoCloseable {
   private static final long MIN_CAPACITY_BYTES = 8 << 20;
   private static final int BYTES_PER_INDEX_SLOT = 2048;
-  private static final int KEY_LENGTH = Long.BYTES + 2 * Integer.BYTES;
+  private static final int KEY_LENGTH = Long.BYTES + 2 * Integer.BYTES + 2;
 
   private final Arena arena;
   private final RingCache entries;
@@ -27,7 +28,12 @@ public final class BlobCache implements AutoCloseable {
 
   /** Stores a copy of the remaining bytes of {@code value}. An empty one is a mere marker. */
   public void put(BlobRef blob, ByteBuffer value) {
-    entries.put(createKey(blob), value);
+    put(BlobRange.ofBlob(blob), value);
+  }
+
+  /** The same for some blocks of a blob. Each range has an entry of its own. */
+  public void put(BlobRange range, ByteBuffer value) {
+    entries.put(createKey(range), value);
   }
 
   /**
@@ -35,8 +41,13 @@ public final class BlobCache implements AutoCloseable {
    * changing its position. Returns false if the cache does not have these bytes.
    */
   public boolean get(BlobRef blob, int offset, ByteBuffer output) {
+    return get(BlobRange.ofBlob(blob), offset, output);
+  }
+
+  /** The same for the value of {@code range}, from whose start {@code offset} counts. */
+  public boolean get(BlobRange range, int offset, ByteBuffer output) {
     return entries.read(
-            createKey(blob),
+            createKey(range),
             value ->
                 value.remaining() < offset + output.remaining()
                     ? null
@@ -46,7 +57,11 @@ public final class BlobCache implements AutoCloseable {
 
   /** Returns whether {@code blob} probably has a value, which may be empty. */
   public boolean isProbablyPresent(BlobRef blob) {
-    return entries.isProbablyPresent(createKey(blob));
+    return isProbablyPresent(BlobRange.ofBlob(blob));
+  }
+
+  public boolean isProbablyPresent(BlobRange range) {
+    return entries.isProbablyPresent(createKey(range));
   }
 
   /** See {@link RingCache#getAllocatedBytes}. */
@@ -61,11 +76,15 @@ public final class BlobCache implements AutoCloseable {
     arena.close();
   }
 
-  private static byte[] createKey(BlobRef blob) {
+  private static byte[] createKey(BlobRange range) {
+    BlobRef blob = range.blob();
+    boolean isWhole = range.isWholeBlob();
     return ByteBuffer.allocate(KEY_LENGTH)
         .putLong(blob.id())
         .putInt(blob.volumeId())
         .putInt(blob.generation())
+        .put((byte) (isWhole ? 0 : range.firstBlock()))
+        .put((byte) (isWhole ? 0 : range.blockCount()))
         .array();
   }
 }

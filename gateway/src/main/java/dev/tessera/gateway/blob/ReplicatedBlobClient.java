@@ -30,6 +30,9 @@ public final class ReplicatedBlobClient implements BlobClient {
   /** A download reads a blob of up to this size in one piece. */
   private static final int MAX_CACHED_LENGTH = 896 << 10;
 
+  /** Of a longer blob, the blocks of such short reads are cached, as of the index of a video. */
+  private static final int MAX_CACHED_RANGE_LENGTH = 256 << 10;
+
   private final BlobQueues local;
   private final BlobQueues shared;
   private final Scheduler scheduler;
@@ -41,7 +44,7 @@ public final class ReplicatedBlobClient implements BlobClient {
   private final Counter missCounter;
 
   /** The blobs that are being fetched for the cache, so that their readers share one request. */
-  private final Map<BlobRef, CachedRead> cachedReads = new HashMap<>();
+  private final Map<BlobRange, CachedRead> cachedReads = new HashMap<>();
 
   /**
    * Creates a client that must be used on the scheduler of {@code local}.
@@ -85,22 +88,27 @@ public final class ReplicatedBlobClient implements BlobClient {
       listener.onBlobRead(Unpooled.EMPTY_BUFFER);
       return;
     }
-    if (!blob.isSmall() && !isPopular(blob, length)) {
-      BlobRange range = BlobRange.ofBytes(blob, offset, length);
+    BlobRange range =
+        blob.length() <= MAX_CACHED_LENGTH
+            ? BlobRange.ofBlob(blob)
+            : BlobRange.ofBytes(blob, offset, length);
+    if (!blob.isSmall() && !isPopular(range, length)) {
+      BlobRange blocks = BlobRange.ofBytes(blob, offset, length);
       local.largeReader.readRange(
-          range, new Slice(offset - range.getDataOffset(), length, listener));
+          blocks, new Slice(offset - blocks.getDataOffset(), length, listener));
       return;
     }
+    int offsetInRange = offset - range.getDataOffset();
     ByteBuf cached = ByteBufAllocator.DEFAULT.directBuffer(length);
-    if (cache.get(blob, offset, cached.internalNioBuffer(0, length))) {
+    if (cache.get(range, offsetInRange, cached.internalNioBuffer(0, length))) {
       hitCounter.increment();
       listener.onBlobRead(cached.writerIndex(length));
       return;
     }
     cached.release();
     missCounter.increment();
-    CachedRead read = cachedReads.computeIfAbsent(blob, CachedRead::new);
-    read.slices.add(new Slice(offset, length, listener));
+    CachedRead read = cachedReads.computeIfAbsent(range, CachedRead::new);
+    read.slices.add(new Slice(offsetInRange, length, listener));
     if (read.slices.size() == 1) {
       read.start();
     }
@@ -130,13 +138,14 @@ public final class ReplicatedBlobClient implements BlobClient {
   }
 
   /** Counts a read of a large blob. One that is read only once must not evict many small ones. */
-  private boolean isPopular(BlobRef blob, int readLength) {
-    if (blob.length() > MAX_CACHED_LENGTH) {
+  private boolean isPopular(BlobRange range, int readLength) {
+    boolean isLong = range.blob().length() > MAX_CACHED_LENGTH;
+    if (isLong && readLength > MAX_CACHED_RANGE_LENGTH) {
       return false;
     }
-    boolean wasRead = cache.isProbablyPresent(blob);
-    if (!wasRead && readLength == blob.length()) {
-      cache.put(blob, ByteBuffer.allocate(0));
+    boolean wasRead = cache.isProbablyPresent(range);
+    if (!wasRead && (isLong || readLength == range.getDataLength())) {
+      cache.put(range, ByteBuffer.allocate(0));
     }
     return wasRead;
   }
@@ -166,13 +175,15 @@ public final class ReplicatedBlobClient implements BlobClient {
 
   /** Its queue calls it on the queue's loop. */
   private final class CachedRead implements BlobReadListener {
+    private final BlobRange range;
     private final BlobRef blob;
     private final BlobQueues queues;
     private final List<Slice> slices = new ArrayList<>(1);
     private @Nullable RequestTrace trace;
 
-    CachedRead(BlobRef blob) {
-      this.blob = blob;
+    CachedRead(BlobRange range) {
+      this.range = range;
+      this.blob = range.blob();
       this.queues = selectQueues(blob.length());
     }
 
@@ -181,7 +192,6 @@ public final class ReplicatedBlobClient implements BlobClient {
         meter.recordStart();
       }
       trace = slices.getFirst().getTrace();
-      BlobRange range = BlobRange.ofBlob(blob);
       BlobReader reader = blob.isSmall() ? queues.smallReader : queues.largeReader;
       queues.loop.submitTask(() -> reader.readRange(range, this));
     }
@@ -197,7 +207,7 @@ public final class ReplicatedBlobClient implements BlobClient {
           scheduler,
           () -> {
             finishRead();
-            cache.put(blob, data.nioBuffer());
+            cache.put(range, data.nioBuffer());
             slices.forEach(slice -> slice.onBlobRead(data.retain()));
             data.release();
           });
@@ -217,7 +227,7 @@ public final class ReplicatedBlobClient implements BlobClient {
       if (blob.isSmall()) {
         meter.recordEnd();
       }
-      cachedReads.remove(blob);
+      cachedReads.remove(range);
     }
   }
 

@@ -64,6 +64,23 @@ class BlobReplicationTest extends BlobClusterFixture {
   }
 
   @Test
+  void cachesTheBlocksOfAShortRangeOfAVideoFromItsSecondRead() throws IOException {
+    startCluster(3);
+    var video = client.writeBlobs(4 << 20).entrySet().iterator().next();
+    BlobCluster.Client reader = cluster.createClient();
+    // They share their blocks in pairs, and the last pair ends the blob.
+    int[] offsets = {70_000, 80_000, 131_000, 130_000, (4 << 20) - 2_000, (4 << 20) - 3_000};
+    for (int pass = 0; pass < 2; pass++) {
+      for (int offset : offsets) {
+        assertThat(reader.readBytes(video.getKey(), offset, 2_000))
+            .isEqualTo(Arrays.copyOfRange(video.getValue(), offset, offset + 2_000));
+      }
+      assertThat(reader.metrics.counter("tessera.blob.cache.hits").count())
+          .isEqualTo(pass * offsets.length);
+    }
+  }
+
+  @Test
   void cachesAPreviewFromItsSecondRead() throws IOException {
     startCluster(3);
     var preview = client.writeBlobs(300 << 10);
