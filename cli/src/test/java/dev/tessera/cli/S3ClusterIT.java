@@ -197,6 +197,26 @@ class S3ClusterIT {
         .containsPattern("noisy: [1-9]\\d* requests/s");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"partial-prefixes", "video-ranges", "metadata-copies"})
+  void servesAShapeOfTheLoadGeneratorAndItsControl(String scenario) {
+    String output =
+        cluster
+            .runCommand(
+                "bench",
+                "--scenario=" + scenario,
+                "--no-main",
+                "--objects=300",
+                "--read-rate=200",
+                "--multipart-size=9MiB",
+                "--warm-up=0",
+                "--duration=1s",
+                "--threads=1")
+            .requireSuccess();
+
+    assertThat(output).contains(", control:").doesNotContainPattern("[1-9]\\d* failed");
+  }
+
   @Test
   void reportsHealthOnEveryNode() {
     for (NodeRow node : cluster.getStatus().nodes()) {

@@ -17,14 +17,14 @@ final class ScenarioOptions {
       converter = ScenarioConverter.class,
       defaultValue = "main",
       description =
-          "main, viral, hot-object, shared-key, photos, bulk-upload, slow-clients, slow-uploads, idle-connections, new-connections, noisy-listings, noisy-downloads, noisy-denied-puts, noisy-hot-key, multipart, recursive-list or delete-objects.")
+          "main, viral, hot-object, shared-key, photos, bulk-upload, slow-clients, slow-uploads, idle-connections, new-connections, contended-key, busy-listings, partial-prefixes, previews, video-ranges, metadata-copies, slow-downloads, noisy-listings, noisy-downloads, noisy-uploads, noisy-denied-puts, noisy-hot-key, multipart, recursive-list or delete-objects.")
   Scenario scenario = Scenario.MAIN;
 
   @Option(
       names = "--write-rate",
       paramLabel = "N",
       description =
-          "Scenario writes per second; 0 runs a closed loop. Default: viral 60000, hot-object 0, shared-key 10, photos none, bulk-upload 0, slow-clients 10, slow-uploads 4000.")
+          "Scenario writes per second; 0 runs a closed loop. Default: viral 60000, hot-object 0, shared-key 10, photos none, bulk-upload 0, slow-clients 10, slow-uploads 4000, busy-listings and partial-prefixes 10, metadata-copies 0.")
   @Nullable Double writeRate;
 
   @Option(
@@ -38,7 +38,7 @@ final class ScenarioOptions {
       names = "--read-rate",
       paramLabel = "N",
       description =
-          "Scenario reads per second; 0 runs a closed loop. Default: viral 5000, hot-object 100000, photos 0 unless it writes, slow-clients 10, new-connections 800.")
+          "Scenario reads per second; 0 runs a closed loop. Default: viral 5000, hot-object 100000, photos 0 unless it writes, slow-clients 10, new-connections 800, busy-listings 500, partial-prefixes 3000, previews 2000, video-ranges 5000, slow-downloads 40.")
   @Nullable Double readRate;
 
   @Option(
@@ -58,7 +58,7 @@ final class ScenarioOptions {
       paramLabel = "SIZE",
       converter = Units.SizeConverter.class,
       defaultValue = "1GiB",
-      description = "Size of the multipart object.")
+      description = "Size of the object of multipart and metadata-copies.")
   long multipartBytes;
 
   @Option(names = "--no-main", description = "Run the scenario without the main traffic.")

@@ -1,5 +1,6 @@
 package dev.tessera.loadtest.bench;
 
+import dev.tessera.loadtest.workload.SharedKey;
 import static dev.tessera.loadtest.bench.Scenarios.createUniformWorkload;
 import static java.util.Objects.requireNonNullElse;
 
@@ -38,6 +39,15 @@ final class ClientShapes {
   private static final double OPENING_SHARE = 0.8;
 
   private static final double NEW_CONNECTION_RATE = 800;
+  private static final int CONTENDING_WRITER_COUNT = 512;
+  private static final int SLOW_BYTES_PER_SECOND = 1 << 20;
+  private static final double SLOW_DOWNLOAD_RATE = 40;
+  private static final int DOWNLOAD_BYTES = 4 << 20;
+
+  /** The noisy user overwrites these photos, so that it stores little. */
+  private static final int UPLOADED_PHOTO_COUNT = 128;
+
+  private static final int NOISY_UPLOAD_CONNECTION_COUNT = 64;
   private static final int NOISY_CONNECTION_COUNT = 256;
   private static final int LISTED_KEY_COUNT = 20_000;
   private static final int PAGE_SIZE = 1_000;
@@ -75,6 +85,35 @@ final class ClientShapes {
             selectLink(Link.ofBodyDelay(ROUND_TRIP)));
     return List.of(
         scenarios.createTraffic("uploads", pace, dataSet, createUniformWorkload("put=1")));
+  }
+
+  /** The writers of the control have the same link, and a key each. */
+  List<TrafficSpec> createContendedKey() {
+    int writerCount = scenarios.getConnections(CONTENDING_WRITER_COUNT);
+    Pace pace = new Pace(threadCount, writerCount, 0, 0, Link.ofBodyDelay(ROUND_TRIP));
+    if (scenario.isControl()) {
+      DataSet dataSet = openUserDataSet("writers", 8 * writerCount, SizeDistribution.ofSize(4096));
+      return List.of(
+          scenarios.createTraffic("writers", pace, dataSet, createUniformWorkload("overwrite=1")));
+    }
+    SharedKey key = new SharedKey(0, session.getFindings());
+    return List.of(
+        new TrafficSpec("writers", pace, settings.retryPolicy(), _ -> key::createWrite));
+  }
+
+  List<TrafficSpec> createSlowDownloads() {
+    double rate = requireNonNullElse(scenario.readRate(), SLOW_DOWNLOAD_RATE);
+    return List.of(
+        scenarios.createTraffic(
+            "downloads",
+            new Pace(
+                threadCount,
+                scenarios.getConnections(MAX_IN_FLIGHT_COUNT),
+                rate,
+                rate,
+                selectLink(Link.ofBandwidth(SLOW_BYTES_PER_SECOND))),
+            openUserDataSet("downloads", FEW_KEY_COUNT, SizeDistribution.ofSize(DOWNLOAD_BYTES)),
+            createUniformWorkload("get=1")));
   }
 
   List<TrafficSpec> createIdleConnections() {
@@ -121,12 +160,17 @@ final class ClientShapes {
                   Math.min(LISTED_KEY_COUNT, settings.dataSet().initialCount()),
                   SizeDistribution.ofSize(100));
           case NOISY_DOWNLOADS -> openUserDataSet("noisy", FEW_KEY_COUNT, Scenarios.PHOTO_SIZES);
+          case NOISY_UPLOADS -> openUserDataSet("noisy", UPLOADED_PHOTO_COUNT, SizeDistribution.ofSize(1 << 20));
           default -> openUserDataSet("noisy", 1, Scenarios.VIRAL_SIZES);
         };
     session.obtainSessions("noisy", dataSet, 1);
-    Workload reads =
-        new Workload(
-            Mix.parse(scenario.kind() == Scenario.NOISY_LISTINGS ? "list=1" : "get=1"),
+    String mix =
+        switch (scenario.kind()) {
+          case NOISY_LISTINGS -> "list=1";
+          case NOISY_UPLOADS -> "overwrite=1";
+          default -> "get=1";
+        };
+    Workload workload = new Workload(Mix.parse(mix),
             0,
             0,
             0,
@@ -134,8 +178,8 @@ final class ClientShapes {
     Function<RandomGenerator, RequestSource> sourceFactory =
         scenario.kind() == Scenario.NOISY_DENIED_PUTS
             ? random -> () -> new DeniedWriteRequest(dataSet, random.nextLong())
-            : random -> new MixSource(dataSet, reads, random);
-    Pace pace = new Pace(threadCount, scenarios.getConnections(NOISY_CONNECTION_COUNT), 0);
+            : random -> new MixSource(dataSet, workload, random);
+    Pace pace = new Pace(threadCount, scenarios.getConnections(scenario.kind() == Scenario.NOISY_UPLOADS ? NOISY_UPLOAD_CONNECTION_COUNT : NOISY_CONNECTION_COUNT), 0);
     return scenario.isControl()
         ? List.of()
         : List.of(

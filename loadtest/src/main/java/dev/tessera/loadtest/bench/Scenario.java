@@ -24,10 +24,26 @@ public enum Scenario {
   IDLE_CONNECTIONS,
   /** Reads that each open a connection. */
   NEW_CONNECTIONS,
+  /** Hundreds of writers of one key, whose bodies follow their heads after 100 ms. */
+  CONTENDED_KEY,
+  /** Listings of a large prefix that has a few writes. */
+  BUSY_LISTINGS,
+  /** Listings of prefixes without their final slash, beside a few writes. */
+  PARTIAL_PREFIXES,
+  /** Reads of popular objects of 300 KiB. */
+  PREVIEWS,
+  /** Reads of popular ranges of 16 KiB of one large object. */
+  VIDEO_RANGES,
+  /** Copies of one large object onto its own key. */
+  METADATA_COPIES,
+  /** Downloads of photos at 1 MiB/s. */
+  SLOW_DOWNLOADS,
   /** One user lists a large prefix without a pause. */
   NOISY_LISTINGS,
   /** One user downloads photos without a pause. */
   NOISY_DOWNLOADS,
+  /** One user uploads photos without a pause. */
+  NOISY_UPLOADS,
   /** One user sends PUTs that its session does not allow, without a pause. */
   NOISY_DENIED_PUTS,
   /** One user reads one key without a pause. */

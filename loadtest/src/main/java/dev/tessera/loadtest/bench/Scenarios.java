@@ -75,6 +75,7 @@ public final class Scenarios {
   /** Preloads the data sets if necessary, and returns the scenario's continuous traffic. */
   public List<TrafficSpec> createLoadTraffic() {
     ClientShapes shapes = new ClientShapes(this, session, settings);
+    ContentShapes content = new ContentShapes(this, session, settings);
     List<TrafficSpec> traffic =
         new ArrayList<>(
             switch (scenario.kind()) {
@@ -87,7 +88,14 @@ public final class Scenarios {
               case SLOW_UPLOADS -> shapes.createSlowUploads();
               case IDLE_CONNECTIONS -> shapes.createIdleConnections();
               case NEW_CONNECTIONS -> shapes.createNewConnections();
-              case NOISY_LISTINGS, NOISY_DOWNLOADS, NOISY_DENIED_PUTS, NOISY_HOT_KEY ->
+              case CONTENDED_KEY -> shapes.createContendedKey();
+              case SLOW_DOWNLOADS -> shapes.createSlowDownloads();
+              case BUSY_LISTINGS -> content.createBusyListings();
+              case PARTIAL_PREFIXES -> content.createPartialPrefixes();
+              case PREVIEWS -> content.createPreviews();
+              case VIDEO_RANGES -> content.createVideoRanges();
+              case METADATA_COPIES -> content.createMetadataCopies();
+              case NOISY_LISTINGS, NOISY_DOWNLOADS, NOISY_UPLOADS, NOISY_DENIED_PUTS, NOISY_HOT_KEY ->
                   shapes.createNoisyUser();
               case MAIN, MULTIPART, RECURSIVE_LIST, DELETE_OBJECTS -> List.of();
             });
@@ -250,16 +258,21 @@ public final class Scenarios {
     return openDataSet(name, initialCount, maxCount, PHOTOS_PER_PREFIX, NameOrder.ASCENDING, sizes);
   }
 
-  private void transferMultipartObject() {
-    String name = formatRoot("multipart") + "video.mp4";
+  /** Uploads a large object below a root with {@code name}. */
+  MultipartObject uploadMultipartObject(String name, long sizeBytes) {
     MultipartObject object =
         new MultipartObject(
-            name,
-            new Content(settings.dataSet().seed(), scenario.multipartBytes()),
+            formatRoot(name) + "video.mp4",
+            new Content(settings.dataSet().seed(), sizeBytes),
             session.getFindings());
     session.sendRequest("CreateMultipartUpload", object.createStart());
-    session.runToCompletion("upload", "multipart", getConnections(10), object.createUploads());
-    session.runToCompletion("complete", "multipart", 1, FiniteSource.of(object.createCompletion()));
+    session.runToCompletion("upload", name, getConnections(10), object.createUploads());
+    session.runToCompletion("complete", name, 1, FiniteSource.of(object.createCompletion()));
+    return object;
+  }
+
+  private void transferMultipartObject() {
+    MultipartObject object = uploadMultipartObject("multipart", scenario.multipartBytes());
     session.runToCompletion("download", "multipart", getConnections(10), object.createDownloads());
     session.sendRequest("DeleteObject", object.createDelete());
   }

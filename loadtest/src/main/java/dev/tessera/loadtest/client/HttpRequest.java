@@ -1,5 +1,6 @@
 package dev.tessera.loadtest.client;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
@@ -10,9 +11,10 @@ import java.net.URLEncoder;
  * @param key the object key, not encoded; empty for the bucket itself
  * @param query the canonical query string: encoded, sorted by name, with {@code =} after each name
  * @param headers further header lines, each ending in CRLF; they are not signed
+ * @param copySource the key of the same bucket that a PUT copies with new metadata, or null
  */
 public record HttpRequest(
-    String method, String key, String query, String headers, Payload payload, Service service) {
+    String method, String key, String query, String headers, Payload payload, Service service, @Nullable String copySource) {
   /** A request to STS has the path {@code /}. */
   public enum Service {
     S3,
@@ -20,7 +22,11 @@ public record HttpRequest(
   }
 
   public HttpRequest(String method, String key, String query, String headers, Payload payload) {
-    this(method, key, query, headers, payload, Service.S3);
+    this(method, key, query, headers, payload, Service.S3, null);
+  }
+
+  public static HttpRequest ofCopy(String sourceKey, String key) {
+    return new HttpRequest("PUT", key, "", "", Payload.EMPTY, Service.S3, sourceKey);
   }
 
   public static HttpRequest of(String method, String key, String query) {

@@ -57,7 +57,7 @@ final class RequestSigner {
     Credentials credentials = exchange.session == null ? accessKey : exchange.session;
     String scope = request.service() == HttpRequest.Service.S3 ? s3Scope : formatScope("sts");
     appendRequestLine(request);
-    appendSignedHeaders(request.payload(), exchange, host, credentials.sessionToken);
+    appendSignedHeaders(request, exchange, host, credentials.sessionToken);
     canonical.append('\n').append(signedNames, 1).append('\n').append(request.payload().sha256());
     head.append("Authorization: AWS4-HMAC-SHA256 Credential=")
         .append(credentials.accessKeyId)
@@ -92,7 +92,9 @@ final class RequestSigner {
 
   /** SigV4 requires the order of the names. */
   private void appendSignedHeaders(
-      Payload payload, Exchange exchange, String host, @Nullable String sessionToken) {
+      HttpRequest request, Exchange exchange, String host, @Nullable String sessionToken) {
+    Payload payload = request.payload();
+    String copySource = request.copySource();
     signedNames.clear();
     if (exchange.invocationId != null) {
       head.append("amz-sdk-invocation-id:").append(exchange.invocationId.toString());
@@ -108,7 +110,15 @@ final class RequestSigner {
       addSignedHeader("x-amz-checksum-crc32:", ";x-amz-checksum-crc32", payload.crc32());
     }
     addSignedHeader("x-amz-content-sha256:", ";x-amz-content-sha256", payload.sha256());
+    if (copySource != null) {
+      head.append("x-amz-copy-source:").append(bucketPath).append('/').appendEncodedPath(copySource);
+      endSignedHeader();
+      signedNames.append(";x-amz-copy-source");
+    }
     addSignedHeader("x-amz-date:", ";x-amz-date", timestamp);
+    if (copySource != null) {
+      addSignedHeader("x-amz-metadata-directive:", ";x-amz-metadata-directive", "REPLACE");
+    }
     if (payload.crc32() != null) {
       addSignedHeader("x-amz-sdk-checksum-algorithm:", ";x-amz-sdk-checksum-algorithm", "CRC32");
     }

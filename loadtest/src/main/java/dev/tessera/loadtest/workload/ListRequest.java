@@ -18,6 +18,7 @@ final class ListRequest implements Request {
   private final int firstKey;
   private final int prefixEndKey;
   private final int pageSize;
+  private final boolean omitsFinalSlash;
   private final long[] startStates;
   private final int[] values;
   private int coveredKeyCount;
@@ -25,6 +26,12 @@ final class ListRequest implements Request {
 
   /** Creates a LIST that starts at {@code firstKey}. */
   ListRequest(DataSet dataSet, int firstKey, int pageSize) {
+    this(dataSet, firstKey, pageSize, false);
+  }
+
+  /** No prefix of a data set starts with another, so the final slash does not change the page. */
+  ListRequest(DataSet dataSet, int firstKey, int pageSize, boolean omitsFinalSlash) {
+    this.omitsFinalSlash = omitsFinalSlash;
     int keysPerPrefix = dataSet.catalog.getKeysPerPrefix();
     this.dataSet = dataSet;
     this.firstKey = firstKey;
@@ -36,11 +43,13 @@ final class ListRequest implements Request {
 
   @Override
   public HttpRequest createRequest() {
+    String prefix = getName();
     String query =
-        "delimiter=%2F&list-type=2&max-keys="
+        (omitsFinalSlash ? "list-type=2&max-keys=" : "delimiter=%2F&list-type=2&max-keys=")
             + pageSize
             + "&prefix="
-            + HttpRequest.encodeQueryValue(getName());
+            + HttpRequest.encodeQueryValue(
+                omitsFinalSlash ? prefix.substring(0, prefix.length() - 1) : prefix);
     if (firstKey % dataSet.catalog.getKeysPerPrefix() != 0) {
       query +=
           "&start-after=" + HttpRequest.encodeQueryValue(dataSet.catalog.formatName(firstKey - 1));

@@ -63,7 +63,19 @@ public final class MultipartObject {
   }
 
   public RequestSource createDownloads() {
-    return new FiniteSource(partEtags.length(), PartDownload::new);
+    return new FiniteSource(
+        partEtags.length(), index -> new RangeDownload(getOffset(index), getLength(index)));
+  }
+
+  public Request createDownload(long offset, int length) {
+    return new RangeDownload(offset, length);
+  }
+
+  /** Copies the object onto its own key, as a client does to change its metadata. */
+  public Request createSelfCopy() {
+    return new PlainRequest(
+        HttpRequest.ofCopy(name, name),
+        response -> response.getStatus() == 200 && !response.getBody().contains("<Error>"));
   }
 
   public Request createDelete() {
@@ -71,15 +83,21 @@ public final class MultipartObject {
         HttpRequest.of("DELETE", name, ""), response -> response.getStatus() == 204);
   }
 
-  private abstract class PartRequest implements Request {
-    final int index;
+  private static long getOffset(int partIndex) {
+    return (long) partIndex * PART_BYTES;
+  }
+
+  private int getLength(int partIndex) {
+    return (int) Math.min(PART_BYTES, content.size() - getOffset(partIndex));
+  }
+
+  private abstract class RangeRequest implements Request {
     final long offset;
     final int length;
 
-    PartRequest(int index) {
-      this.index = index;
-      this.offset = (long) index * PART_BYTES;
-      this.length = (int) Math.min(PART_BYTES, content.size() - offset);
+    RangeRequest(long offset, int length) {
+      this.offset = offset;
+      this.length = length;
     }
 
     @Override
@@ -93,9 +111,12 @@ public final class MultipartObject {
     }
   }
 
-  private final class PartUpload extends PartRequest {
+  private final class PartUpload extends RangeRequest {
+    private final int index;
+
     PartUpload(int index) {
-      super(index);
+      super(getOffset(index), getLength(index));
+      this.index = index;
     }
 
     @Override
@@ -120,11 +141,11 @@ public final class MultipartObject {
     }
   }
 
-  private final class PartDownload extends PartRequest {
+  private final class RangeDownload extends RangeRequest {
     private @Nullable ContentComparator comparator;
 
-    PartDownload(int index) {
-      super(index);
+    RangeDownload(long offset, int length) {
+      super(offset, length);
     }
 
     @Override

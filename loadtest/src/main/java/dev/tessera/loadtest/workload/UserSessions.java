@@ -88,7 +88,7 @@ public final class UserSessions {
         "",
         "Content-Type: application/x-www-form-urlencoded\r\n",
         Payload.of(form.getBytes(UTF_8)),
-        HttpRequest.Service.STS);
+        HttpRequest.Service.STS, null);
   }
 
   private boolean storeSession(int index, HttpResponse response) {
