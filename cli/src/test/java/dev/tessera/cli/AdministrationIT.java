@@ -215,6 +215,7 @@ class AdministrationIT {
                 .containsExactly("open", "open", "open");
             assertThat(snapshot.get("gateways").findValuesAsString("prefix"))
                 .contains("photos/shared/");
+            assertThat(snapshot.get("users").findValuesAsString("accessKeyId")).isNotEmpty();
             assertThat(snapshot.findValues("hitCount")).anyMatch(count -> count.asLong() > 0);
           });
     } finally {

@@ -7,6 +7,7 @@ import dev.tessera.gateway.admission.Admission;
 import dev.tessera.gateway.operation.Backends;
 import dev.tessera.gateway.operation.Dispatcher;
 import dev.tessera.gateway.operation.RequestRecorder;
+import dev.tessera.gateway.operation.RequestSample;
 import dev.tessera.gateway.trace.SlowRequestLog;
 import dev.tessera.gateway.transfer.TransferBudgets;
 import dev.tessera.gateway.transfer.TransferResources;
@@ -33,8 +34,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
@@ -100,11 +101,10 @@ public final class Gateway implements AutoCloseable {
   }
 
   /**
-   * Passes the bucket and the key, or a listing's prefix, of a random one in {@code period}
-   * authenticated requests to {@code consumer}, on their event loops. Call it before {@link
-   * #start}.
+   * Passes a random one in {@code period} authenticated requests to {@code consumer}, on their
+   * event loops. Call it before {@link #start}.
    */
-  public void sampleRequests(int period, BiConsumer<String, String> consumer) {
+  public void sampleRequests(int period, Consumer<RequestSample> consumer) {
     sampler = new RequestRecorder.Sampler(period, consumer);
   }
 
@@ -124,7 +124,7 @@ public final class Gateway implements AutoCloseable {
             settings.server().maxActiveConnections(),
             settings.server().idleTimeoutMillis());
     RequestRecorder.Sampler discardingSampler =
-        sampler == null ? null : new RequestRecorder.Sampler(sampler.period(), (_, _) -> {});
+        sampler == null ? null : new RequestRecorder.Sampler(sampler.period(), _ -> {});
     // Each event loop has its own caches, whose gauges would have the same ID.
     discardedMetrics.config().meterFilter(MeterFilter.deny(id -> id.getType() == Meter.Type.GAUGE));
     try (WarmUp warmUp = new WarmUp();

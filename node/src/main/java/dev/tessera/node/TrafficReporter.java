@@ -3,6 +3,8 @@ package dev.tessera.node;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.gateway.admission.Admission;
+import dev.tessera.gateway.operation.RequestSample;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.Empty;
@@ -38,6 +40,10 @@ public final class TrafficReporter {
   public static final RpcMethod<Empty, Report> GET_TRAFFIC =
       RpcMethod.of(106, "gateway.getTraffic", Empty.class, Report.class);
 
+  /** A gateway of 0.2.0 lacks it. */
+  public static final RpcMethod<Empty, UserRates> GET_HEAVY_USERS =
+      RpcMethod.of(205, "gateway.getHeavyUsers", Empty.class, UserRates.class);
+
   /**
    * Counters since the gateway started.
    *
@@ -51,21 +57,62 @@ public final class TrafficReporter {
       long missCount,
       List<Long> latencyLimitsMillis,
       List<Long> latencyCounts,
-      List<HotPrefixes.Rate> hotPrefixes) {}
+      List<PrefixRate> hotPrefixes) {}
 
-  private final HotPrefixes hotPrefixes;
+  /** A bucket name and a prefix that ends in a slash. */
+  public record PrefixRate(String prefix, double requestsPerSecond) {}
+
+  /** The users with the highest cost in the last seconds. */
+  public record UserRates(List<UserRate> users) {}
+
+  /**
+   * The traffic of one user.
+   *
+   * @param cost its sum of {@link Admission#computeCost} per second
+   * @param prefix the bucket and prefix of one of its latest requests
+   */
+  public record UserRate(
+      User user, double cost, double requestsPerSecond, double bytesPerSecond, String prefix) {}
+
+  /** A session, or an access key if {@code sessionName} is empty. */
+  public record User(String accessKeyId, String sessionName, long expirationSeconds) {}
+
+  private final HeavyHitters<String> hotPrefixes;
+  private final HeavyHitters<User> heavyUsers;
   private final MeterRegistry meters;
 
   /** Registers the handler. */
   TrafficReporter(NodeRef self, RpcServer server, Scheduler scheduler, MeterRegistry meters) {
-    this.hotPrefixes = new HotPrefixes(SAMPLE_PERIOD, scheduler::getMillis);
+    this.hotPrefixes = new HeavyHitters<>(SAMPLE_PERIOD, scheduler::getMillis);
+    this.heavyUsers = new HeavyHitters<>(SAMPLE_PERIOD, scheduler::getMillis);
     this.meters = meters;
     server.register(GET_TRAFFIC, scheduler, _ -> completedFuture(buildReport(self.id())));
+    server.register(GET_HEAVY_USERS, scheduler, _ -> completedFuture(listHeavyUsers()));
   }
 
   /** Callable from any thread. */
-  public void recordSample(String bucket, String key) {
-    hotPrefixes.recordSample(bucket, key);
+  public void recordSample(RequestSample sample) {
+    String key = sample.key();
+    String prefix = sample.bucket() + "/" + key.substring(0, key.lastIndexOf('/') + 1);
+    hotPrefixes.recordSample(prefix, 1, sample.byteCount(), prefix);
+    heavyUsers.recordSample(
+        new User(sample.accessKeyId(), sample.sessionName(), sample.expirationSeconds()),
+        Admission.computeCost(sample.byteCount()),
+        sample.byteCount(),
+        prefix);
+  }
+
+  private UserRates listHeavyUsers() {
+    return new UserRates(
+        heavyUsers.getHitters().stream()
+            .map(hitter ->
+                new UserRate(
+                    hitter.key(),
+                    hitter.weightPerSecond(),
+                    hitter.requestsPerSecond(),
+                    hitter.bytesPerSecond(),
+                    hitter.prefix()))
+            .toList());
   }
 
   /** Returns whether one of a few gateways other than {@code self} is busy now. It blocks. */
@@ -121,7 +168,9 @@ public final class TrafficReporter {
         getCount("tessera.cache.misses"),
         List.copyOf(latencyCounts.keySet()),
         List.copyOf(latencyCounts.values()),
-        hotPrefixes.getRates());
+        hotPrefixes.getHitters().stream()
+            .map(hitter -> new PrefixRate(hitter.key(), hitter.requestsPerSecond()))
+            .toList());
   }
 
   private long getCount(String name) {

@@ -325,7 +325,9 @@ final class WriteChecker implements SimulatedGroup.Observer {
     } else if (blobs.stream().anyMatch(blob -> blob.generation() < minGeneration)) {
       expected = MutationStatus.GENERATION_FENCED;
     } else if (diskFull
-        && (!blobs.isEmpty() || mutation instanceof Mutation.PutObject || mutation instanceof Mutation.SetTags
+        && (!blobs.isEmpty()
+            || mutation instanceof Mutation.PutObject
+            || mutation instanceof Mutation.SetTags
             || mutation instanceof Mutation.CreateUpload)) {
       simulator.countPath(RarePath.STORAGE_FULL);
       expected = MutationStatus.STORAGE_FULL;

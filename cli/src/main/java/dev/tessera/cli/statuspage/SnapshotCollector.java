@@ -14,6 +14,7 @@ import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.GroupSurvey;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.RpcMethod;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +43,8 @@ final class SnapshotCollector {
       List<ClusterStatus.NodeStatus> nodes,
       ClusterStatus.VolumeSummary volumes,
       List<Group> groups,
-      List<TrafficReporter.Report> gateways) {}
+      List<TrafficReporter.Report> gateways,
+      List<TrafficReporter.UserRate> users) {}
 
   /** A metadata group, with its nodes by name. */
   record Group(
@@ -78,15 +80,8 @@ final class SnapshotCollector {
     }
     ClusterStatus known = status;
     ClusterMap map = known.map();
-    var traffic =
-        Futures.collectSuccesses(
-            map.nodes().stream()
-                .filter(node -> node.role() == Role.GATEWAY)
-                .map(node -> node.ref().address())
-                .distinct()
-                .map(address ->
-                    loop.call(address, TrafficReporter.GET_TRAFFIC, Empty.INSTANCE, TIMEOUT_MILLIS))
-                .toList());
+    var traffic = callGateways(map, TrafficReporter.GET_TRAFFIC);
+    var users = callGateways(map, TrafficReporter.GET_HEAVY_USERS);
     var replicas =
         GroupSurvey.describeGroups(
             loop::call,
@@ -113,7 +108,18 @@ final class SnapshotCollector {
             .filter(group -> group.record().epoch() > 0)
             .map(group -> describeGroup(group, namesByAddress))
             .toList(),
-        traffic.join());
+        traffic.join(),
+        users.join().stream().flatMap(rates -> rates.users().stream()).toList());
+  }
+
+  private <R> CompletableFuture<List<R>> callGateways(ClusterMap map, RpcMethod<Empty, R> method) {
+    return Futures.collectSuccesses(
+        map.nodes().stream()
+            .filter(node -> node.role() == Role.GATEWAY)
+            .map(node -> node.ref().address())
+            .distinct()
+            .map(address -> loop.call(address, method, Empty.INSTANCE, TIMEOUT_MILLIS))
+            .toList());
   }
 
   private static Group describeGroup(GroupStatus group, Map<String, String> namesByAddress) {

@@ -105,6 +105,29 @@ function renderTables(snapshot) {
       .map(([prefix, rate]) => [prefix, formatNumber(rate)]),
   );
   renderTable(
+    "users",
+    ["Access key", "Session", "A recent prefix", "Requests/s, sampled", "Bytes/s"],
+    [...Map.groupBy(snapshot.users, (row) => JSON.stringify(row.user)).values()]
+      .map((rows) => {
+        const sumField = (name) => rows.reduce((total, row) => total + row[name], 0);
+        return {
+          ...rows[0],
+          cost: sumField("cost"),
+          requestsPerSecond: sumField("requestsPerSecond"),
+          bytesPerSecond: sumField("bytesPerSecond"),
+        };
+      })
+      .sort((first, second) => second.cost - first.cost)
+      .slice(0, MAX_TABLE_ROWS)
+      .map((row) => [
+        row.user.accessKeyId,
+        row.user.sessionName,
+        row.prefix,
+        formatNumber(row.requestsPerSecond),
+        formatBytes(row.bytesPerSecond),
+      ]),
+  );
+  renderTable(
     "events",
     ["Time", "Group", "Epoch", "Change"],
     events

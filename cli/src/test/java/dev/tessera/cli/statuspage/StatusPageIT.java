@@ -6,7 +6,6 @@ import dev.tessera.cli.Programs;
 import dev.tessera.cli.admin.Diagnosis;
 import dev.tessera.cli.statuspage.SnapshotCollector.Group;
 import dev.tessera.cli.statuspage.SnapshotCollector.Snapshot;
-import dev.tessera.node.HotPrefixes;
 import dev.tessera.node.TrafficReporter;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.NodeHealth;
@@ -42,6 +41,7 @@ class StatusPageIT {
         .contains("witness witness-1 → witness-2", "<line class=\"marker\"")
         .containsPattern("<path d=\"M[\\d.,]+L")
         .contains("photos/&lt;img src=x&gt;/")
+        .containsSubsequence("Heaviest users", "alice", "bob")
         .doesNotContain(MARKUP);
   }
 
@@ -75,6 +75,12 @@ class StatusPageIT {
                 100L * number,
                 List.of(1L),
                 List.of(requestCount),
-                List.of(new HotPrefixes.Rate("photos/" + MARKUP + "/", 10)))));
+                List.of(new TrafficReporter.PrefixRate("photos/" + MARKUP + "/", 10)))),
+        List.of(createUserRate("alice", 5), createUserRate("bob", 8), createUserRate("alice", 5)));
+  }
+
+  private static TrafficReporter.UserRate createUserRate(String sessionName, int rate) {
+    return new TrafficReporter.UserRate(
+        new TrafficReporter.User("KEY", sessionName, 1_800_000_000), rate, rate, 0, MARKUP + "/");
   }
 }

@@ -1,7 +1,5 @@
 package dev.tessera.gateway.admission;
 
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
 import dev.tessera.protocol.KeyHashes;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.rpc.Futures;
@@ -11,8 +9,10 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +35,9 @@ public class Admission {
 
   /** Sending this many bytes costs about as much as a point read. */
   private static final int BYTES_PER_COST = 16 << 10;
+
+  /** That of 16 GiB. */
+  private static final int MAX_COST = 1 << 20;
 
   private static final long WINDOW_MILLIS = 100;
   private static final long READ_TARGET_MILLIS = 50;
@@ -126,8 +129,7 @@ public class Admission {
             gatewayLoad.waitingWriteCount,
             metrics.counter("tessera.writes.shed"));
     userQueues =
-        new UserQueues(
-            scheduler, costsInProgress, metrics.counter("tessera.requests.deferred"));
+        new UserQueues(scheduler, costsInProgress, metrics.counter("tessera.requests.deferred"));
     responses = new ResponseQueues(scheduler, usage, costsInProgress, userQueues::scheduleStart);
     windowStartMillis = scheduler.getMillis();
   }
@@ -197,8 +199,9 @@ public class Admission {
     userQueues.scheduleStart();
   }
 
-  private static int computeCost(long byteCount) {
-    return 1 + Math.toIntExact(byteCount / BYTES_PER_COST);
+  /** Returns the cost of moving {@code byteCount} bytes, as a multiple of a point read. */
+  public static int computeCost(long byteCount) {
+    return 1 + Math.clamp(byteCount / BYTES_PER_COST, 0, MAX_COST);
   }
 
   /**

@@ -5,7 +5,25 @@ public interface Caller {
   /** The user of all requests without a valid signature. */
   int ANONYMOUS_USER = Integer.MIN_VALUE;
 
-  /** Returns a hash of the request's session or access key, or else {@link #ANONYMOUS_USER}. */
+  Caller ANONYMOUS =
+      new Caller() {
+        @Override
+        public int hashUser() {
+          return ANONYMOUS_USER;
+        }
+
+        @Override
+        public int hashTarget() {
+          return 0;
+        }
+
+        @Override
+        public int getAttemptNumber() {
+          return 0;
+        }
+      };
+
+  /** Returns a hash of the request's session, or else of its access key. */
   int hashUser();
 
   /** Returns a hash that is equal for all attempts of the request. */

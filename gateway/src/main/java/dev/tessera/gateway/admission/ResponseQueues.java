@@ -1,6 +1,7 @@
 package dev.tessera.gateway.admission;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.tessera.rpc.Scheduler;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -18,8 +19,8 @@ final class ResponseQueues {
   static final int QUANTUM_COST = 8;
 
   /**
-   * Bounds the memory of the waiting responses to about 64 MiB: further ones do not wait. Those with
-   * a cost of 1 always do, because the limit on active connections covers their memory.
+   * Bounds the memory of the waiting responses to about 64 MiB: further ones do not wait. Those
+   * with a cost of 1 always do, because the limit on active connections covers their memory.
    */
   static final int MAX_QUEUED_COST = 4_096;
 
@@ -66,7 +67,9 @@ final class ResponseQueues {
     }
     queuedCost += cost;
     queuedCosts.addCost(userHash, cost);
-    responsesByUser.computeIfAbsent(userHash, _ -> new ArrayDeque<>()).add(new Response(cost, sender));
+    responsesByUser
+        .computeIfAbsent(userHash, _ -> new ArrayDeque<>())
+        .add(new Response(cost, sender));
   }
 
   /** Unlike a plain task, a timer runs only after the loop has polled its sockets again. */

@@ -1,18 +1,19 @@
 package dev.tessera.gateway.operation;
 
-import dev.tessera.gateway.trace.Stage;
-import dev.tessera.s3.Operation;
-import java.util.EnumSet;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.gateway.admission.Caller;
 import dev.tessera.gateway.operation.bucket.Cors;
 import dev.tessera.gateway.operation.request.Failures;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Responder;
 import dev.tessera.gateway.operation.request.Store;
+import dev.tessera.gateway.trace.Stage;
+import dev.tessera.s3.Operation;
 import dev.tessera.s3.server.Exchange;
 import dev.tessera.s3.server.S3Response;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +22,10 @@ import org.jspecify.annotations.Nullable;
  * headers, and metrics.
  */
 record RequestFinisher(Store store, Cors cors, RequestRecorder recorder) implements Responder {
-  private static final Set<Operation> INTERACTIVE_READS =
-      EnumSet.of(
-          Operation.GET_OBJECT,
-          Operation.HEAD_OBJECT,
-          Operation.LIST_OBJECTS,
-          Operation.LIST_OBJECTS_V2);
+  private static final Set<Operation> LISTINGS =
+      EnumSet.of(Operation.LIST_OBJECTS, Operation.LIST_OBJECTS_V2);
+  private static final Set<Operation> OBJECT_READS =
+      EnumSet.of(Operation.GET_OBJECT, Operation.HEAD_OBJECT);
 
   @Override
   public void sendResponse(Request request, S3Response response) {
@@ -76,14 +75,17 @@ record RequestFinisher(Store store, Cors cors, RequestRecorder recorder) impleme
                       ? failure
                       : Failures.createUnavailable("Too many large responses are unread."));
       int byteCount = outcome.getBufferedLength();
-      if (request.isResponseAdmitted || store.admission().tryAdmitResponse(request, byteCount)) {
+      Caller caller = request.accessKey == null ? Caller.ANONYMOUS : request;
+      // A page has been admitted before its XML was written.
+      if ((response != null && LISTINGS.contains(request.operation))
+          || store.admission().tryAdmitResponse(caller, byteCount)) {
         writeResponse(exchange, request, outcome, request.startNanos);
       } else {
         request.trace.enterStage(Stage.ADMISSION);
         store
             .admission()
             .deferResponse(
-                request,
+                caller,
                 byteCount,
                 () -> writeResponse(exchange, request, outcome, request.startNanos));
       }
@@ -103,7 +105,8 @@ record RequestFinisher(Store store, Cors cors, RequestRecorder recorder) impleme
       long elapsedNanos = System.nanoTime() - startNanos;
       if (request != null) {
         cors.addHeaders(request.head, response);
-        if (INTERACTIVE_READS.contains(request.operation)) {
+        if (request.accessKey != null
+            && (OBJECT_READS.contains(request.operation) || LISTINGS.contains(request.operation))) {
           store.admission().recordReadLatency(request, elapsedNanos);
         }
       }

@@ -1,6 +1,7 @@
 package dev.tessera.gateway.operation;
 
 import dev.tessera.gateway.operation.request.Request;
+import dev.tessera.gateway.session.Session;
 import dev.tessera.gateway.trace.SlowRequestLog;
 import dev.tessera.gateway.trace.Stage;
 import dev.tessera.gateway.trace.StageMetrics;
@@ -17,7 +18,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,8 +42,8 @@ public final class RequestRecorder {
 
   private record TimerKey(@Nullable Operation operation, int status) {}
 
-  /** Receives the bucket and the key or prefix of a random one in {@code period} requests. */
-  public record Sampler(int period, BiConsumer<String, String> consumer) {}
+  /** Receives a random one in {@code period} requests. */
+  public record Sampler(int period, Consumer<RequestSample> consumer) {}
 
   public RequestRecorder(
       MeterRegistry metrics,
@@ -73,9 +74,7 @@ public final class RequestRecorder {
         && request.operation != null
         && !request.head.bucket().isEmpty()
         && ThreadLocalRandom.current().nextInt(sampler.period) == 0) {
-      S3Request head = request.head;
-      sampler.consumer.accept(
-          head.bucket(), head.key().isEmpty() ? head.getParameter("prefix", "") : head.key());
+      sampler.consumer.accept(createSample(request, response));
     }
     if (request != null) {
       long nowNanos = System.nanoTime();
@@ -93,6 +92,20 @@ public final class RequestRecorder {
     if (accessLog) {
       ACCESS_LOG.info(describeRequest(exchange, request, key, response, elapsedNanos));
     }
+  }
+
+  private static RequestSample createSample(Request request, S3Response response) {
+    S3Request head = request.head;
+    Session session = request.session;
+    long bodyLength = response.getStatus() < 300 ? request.exchange.getBody().getLength() : 0;
+    return new RequestSample(
+        head.bucket(),
+        head.key().isEmpty() ? head.getParameter("prefix", "") : head.key(),
+        request.getAccessKey().id(),
+        session == null ? "" : session.name(),
+        session == null ? 0 : session.expirationSeconds(),
+        Math.max(0, bodyLength)
+            + (head.method().equals(HttpMethod.HEAD) ? 0 : response.getContentLength()));
   }
 
   /** Omits the query, because a presigned URL is a credential. */

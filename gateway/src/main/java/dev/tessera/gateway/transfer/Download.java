@@ -1,7 +1,5 @@
 package dev.tessera.gateway.transfer;
 
-import io.netty.buffer.Unpooled;
-import java.util.function.Supplier;
 import static dev.tessera.gateway.transfer.TransferBudgets.MAX_UNRESERVED_BYTES;
 
 import dev.tessera.gateway.blob.BlobReadListener;
@@ -14,12 +12,14 @@ import dev.tessera.s3.S3Error;
 import dev.tessera.s3.server.ResponseStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -200,7 +200,11 @@ class ConcurrentTransfersTest {
         new Content(
             new byte[0], Collections.nCopies(blobCount, new BlobRef(1, 0, 1, BlobRef.MAX_LENGTH)));
     Function<ByteRange, Download> open =
-        range -> new Download(createResources(), new ContentReader(storage, content, range), (_, read) -> read.get());
+        range ->
+            new Download(
+                createResources(),
+                new ContentReader(storage, content, range),
+                (_, read) -> read.get());
     ByteRange whole = new ByteRange(0, 1L << 40);
     List<Download> downloads = Stream.generate(() -> open.apply(whole)).limit(3).toList();
 
@@ -255,7 +259,9 @@ class ConcurrentTransfersTest {
   /** The result is whether the client has received the expected bytes. */
   private CompletableFuture<Boolean> startDownload(
       Content content, int offset, int length, int bytesPerMilli) {
-    Download download = new Download(createResources(), createReader(content, offset, length), (_, read) -> read.get());
+    Download download =
+        new Download(
+            createResources(), createReader(content, offset, length), (_, read) -> read.get());
     return receiveBytes(download, Unpooled.wrappedBuffer(DATA, offset, length), bytesPerMilli)
         .whenComplete((_, _) -> download.close());
   }

@@ -1,6 +1,5 @@
 package dev.tessera.loadtest.bench;
 
-import dev.tessera.loadtest.workload.SharedKey;
 import static dev.tessera.loadtest.bench.Scenarios.createUniformWorkload;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,6 +15,7 @@ import dev.tessera.loadtest.workload.DeniedWriteRequest;
 import dev.tessera.loadtest.workload.Mix;
 import dev.tessera.loadtest.workload.MixSource;
 import dev.tessera.loadtest.workload.RequestSource;
+import dev.tessera.loadtest.workload.SharedKey;
 import dev.tessera.loadtest.workload.Workload;
 import java.time.Duration;
 import java.util.List;
@@ -97,8 +97,7 @@ final class ClientShapes {
           scenarios.createTraffic("writers", pace, dataSet, createUniformWorkload("overwrite=1")));
     }
     SharedKey key = new SharedKey(0, session.getFindings());
-    return List.of(
-        new TrafficSpec("writers", pace, settings.retryPolicy(), _ -> key::createWrite));
+    return List.of(new TrafficSpec("writers", pace, settings.retryPolicy(), _ -> key::createWrite));
   }
 
   List<TrafficSpec> createSlowDownloads() {
@@ -160,7 +159,8 @@ final class ClientShapes {
                   Math.min(LISTED_KEY_COUNT, settings.dataSet().initialCount()),
                   SizeDistribution.ofSize(100));
           case NOISY_DOWNLOADS -> openUserDataSet("noisy", FEW_KEY_COUNT, Scenarios.PHOTO_SIZES);
-          case NOISY_UPLOADS -> openUserDataSet("noisy", UPLOADED_PHOTO_COUNT, SizeDistribution.ofSize(1 << 20));
+          case NOISY_UPLOADS ->
+              openUserDataSet("noisy", UPLOADED_PHOTO_COUNT, SizeDistribution.ofSize(1 << 20));
           default -> openUserDataSet("noisy", 1, Scenarios.VIRAL_SIZES);
         };
     session.obtainSessions("noisy", dataSet, 1);
@@ -170,16 +170,19 @@ final class ClientShapes {
           case NOISY_UPLOADS -> "overwrite=1";
           default -> "get=1";
         };
-    Workload workload = new Workload(Mix.parse(mix),
-            0,
-            0,
-            0,
-            PAGE_SIZE);
+    Workload workload = new Workload(Mix.parse(mix), 0, 0, 0, PAGE_SIZE);
     Function<RandomGenerator, RequestSource> sourceFactory =
         scenario.kind() == Scenario.NOISY_DENIED_PUTS
             ? random -> () -> new DeniedWriteRequest(dataSet, random.nextLong())
             : random -> new MixSource(dataSet, workload, random);
-    Pace pace = new Pace(threadCount, scenarios.getConnections(scenario.kind() == Scenario.NOISY_UPLOADS ? NOISY_UPLOAD_CONNECTION_COUNT : NOISY_CONNECTION_COUNT), 0);
+    Pace pace =
+        new Pace(
+            threadCount,
+            scenarios.getConnections(
+                scenario.kind() == Scenario.NOISY_UPLOADS
+                    ? NOISY_UPLOAD_CONNECTION_COUNT
+                    : NOISY_CONNECTION_COUNT),
+            0);
     return scenario.isControl()
         ? List.of()
         : List.of(

@@ -87,7 +87,8 @@ final class ContentShapes {
             createReadPace(defaultRate),
             settings.retryPolicy(),
             random ->
-                () -> video.createDownload(spacingBytes * random.nextInt(RANGE_COUNT), RANGE_BYTES)));
+                () ->
+                    video.createDownload(spacingBytes * random.nextInt(RANGE_COUNT), RANGE_BYTES)));
   }
 
   /** The object of the control has 4 KiB. */

@@ -95,7 +95,11 @@ public final class Scenarios {
               case PREVIEWS -> content.createPreviews();
               case VIDEO_RANGES -> content.createVideoRanges();
               case METADATA_COPIES -> content.createMetadataCopies();
-              case NOISY_LISTINGS, NOISY_DOWNLOADS, NOISY_UPLOADS, NOISY_DENIED_PUTS, NOISY_HOT_KEY ->
+              case NOISY_LISTINGS,
+                  NOISY_DOWNLOADS,
+                  NOISY_UPLOADS,
+                  NOISY_DENIED_PUTS,
+                  NOISY_HOT_KEY ->
                   shapes.createNoisyUser();
               case MAIN, MULTIPART, RECURSIVE_LIST, DELETE_OBJECTS -> List.of();
             });

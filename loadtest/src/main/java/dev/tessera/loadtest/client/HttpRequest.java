@@ -1,9 +1,9 @@
 package dev.tessera.loadtest.client;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An unsigned request.
@@ -14,7 +14,13 @@ import java.net.URLEncoder;
  * @param copySource the key of the same bucket that a PUT copies with new metadata, or null
  */
 public record HttpRequest(
-    String method, String key, String query, String headers, Payload payload, Service service, @Nullable String copySource) {
+    String method,
+    String key,
+    String query,
+    String headers,
+    Payload payload,
+    Service service,
+    @Nullable String copySource) {
   /** A request to STS has the path {@code /}. */
   public enum Service {
     S3,

@@ -111,7 +111,10 @@ final class RequestSigner {
     }
     addSignedHeader("x-amz-content-sha256:", ";x-amz-content-sha256", payload.sha256());
     if (copySource != null) {
-      head.append("x-amz-copy-source:").append(bucketPath).append('/').appendEncodedPath(copySource);
+      head.append("x-amz-copy-source:")
+          .append(bucketPath)
+          .append('/')
+          .appendEncodedPath(copySource);
       endSignedHeader();
       signedNames.append(";x-amz-copy-source");
     }

@@ -88,7 +88,8 @@ public final class UserSessions {
         "",
         "Content-Type: application/x-www-form-urlencoded\r\n",
         Payload.of(form.getBytes(UTF_8)),
-        HttpRequest.Service.STS, null);
+        HttpRequest.Service.STS,
+        null);
   }
 
   private boolean storeSession(int index, HttpResponse response) {

@@ -9,7 +9,6 @@ import dev.tessera.disk.KeyValueStore;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.metadata.state.cache.CacheGeneration;
-import dev.tessera.metadata.state.cache.EncodedPage;
 import dev.tessera.metadata.state.cache.ObjectRowCache;
 import dev.tessera.metadata.state.query.QueryEvaluator;
 import dev.tessera.metadata.state.query.ReadLimits;

@@ -1,6 +1,5 @@
 package dev.tessera.simulation.mutant;
 
-import static dev.tessera.simulation.Invariant.REFERENCED_BLOB_RETAINED;
 import static dev.tessera.simulation.Invariant.AGREED_TIME;
 import static dev.tessera.simulation.Invariant.BUCKET_SETTINGS;
 import static dev.tessera.simulation.Invariant.BUCKET_STATE;
@@ -9,6 +8,7 @@ import static dev.tessera.simulation.Invariant.DISTINCT_DATES;
 import static dev.tessera.simulation.Invariant.DISTINCT_VERSION_IDS;
 import static dev.tessera.simulation.Invariant.P1_DURABILITY;
 import static dev.tessera.simulation.Invariant.P2_FRESHNESS;
+import static dev.tessera.simulation.Invariant.REFERENCED_BLOB_RETAINED;
 import static dev.tessera.simulation.Scenario.ALL_FAULTS;
 import static dev.tessera.simulation.Scenario.BUCKET_DELETION;
 import static dev.tessera.simulation.Scenario.MOVES;
@@ -61,7 +61,10 @@ enum StateRule implements Rule {
   KEPT_CONTENT_WITHOUT_VERSIONS(
       replaceValue("BatchTransaction", "condition.keepsContent() && fence.isVersioned()", "false")),
   KEPT_CONTENT_NOT_RELEASED(
-      replaceValue("RecordChange", "before == null || keepsContent || inheritsBlobs", "before == null || keepsContent")),
+      replaceValue(
+          "RecordChange",
+          "before == null || keepsContent || inheritsBlobs",
+          "before == null || keepsContent")),
   KEPT_CONTENT_NOT_CACHED(
       new Patch(
           "BatchTransaction",

@@ -95,7 +95,7 @@ public final class ListObjectsOperation extends ReadOperation implements Listing
     }
     // Writing the XML is most of a listing's work, so it waits too.
     int byteCount = estimateDocumentBytes(page);
-    request.isResponseAdmitted = true;
+
     if (store.admission().tryAdmitResponse(request, byteCount)) {
       sendPage(page);
     } else {

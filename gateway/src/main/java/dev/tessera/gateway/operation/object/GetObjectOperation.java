@@ -1,7 +1,5 @@
 package dev.tessera.gateway.operation.object;
 
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.gateway.blob.BlobMissingException;
@@ -29,6 +27,8 @@ import dev.tessera.s3.server.S3Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -62,9 +62,6 @@ public final class Request implements Requester, ClientConnection, Caller {
   /** Completes when the operation has ended, with or without success. */
   public final CompletableFuture<Boolean> responseReady = new CompletableFuture<>();
 
-  /** Set once admission has counted the response, so that it does not wait a second time. */
-  public boolean isResponseAdmitted;
-
   private final Authenticator authenticator;
   private final Responder responder;
   private final List<Runnable> authorizationChecks = new ArrayList<>(2);
@@ -217,10 +214,7 @@ public final class Request implements Requester, ClientConnection, Caller {
 
   @Override
   public int hashUser() {
-    if (accessKey == null) {
-      return ANONYMOUS_USER;
-    }
-    int keyHash = accessKey.id().hashCode();
+    int keyHash = getAccessKey().id().hashCode();
     // An application may give all of its sessions one name.
     return session == null
         ? keyHash

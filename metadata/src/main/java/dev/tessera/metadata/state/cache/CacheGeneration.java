@@ -1,6 +1,5 @@
 package dev.tessera.metadata.state.cache;
 
-import dev.tessera.protocol.metadata.Query;
 import dev.tessera.cache.RingCache;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
@@ -8,6 +7,7 @@ import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.Query;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

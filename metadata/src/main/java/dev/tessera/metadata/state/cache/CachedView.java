@@ -1,9 +1,9 @@
 package dev.tessera.metadata.state.cache;
 
-import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.KeyRange;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.state.row.RowKeys;
+import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.Query;

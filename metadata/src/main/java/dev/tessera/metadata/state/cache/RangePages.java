@@ -5,7 +5,6 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.rpc.Codec;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +64,7 @@ final class RangePages {
    * not evict the rows, so that takes a second scan.
    */
   boolean countScan(Query.ListObjects query) {
-    
+
     byte[] key = createPageKey(query);
     boolean wasScanned = entries.isProbablyPresent(key);
     if (!wasScanned) {
@@ -103,7 +102,8 @@ final class RangePages {
   private @Nullable RecentChanges findChanges(ObjectKey prefix) {
     byte[] value =
         entries.read(
-            keyFactory.apply(CHANGES, prefix.bytes()), entry -> readBytes(entry, entry.remaining()));
+            keyFactory.apply(CHANGES, prefix.bytes()),
+            entry -> readBytes(entry, entry.remaining()));
     return value == null ? null : RecentChanges.CODEC.decode(value);
   }
 
