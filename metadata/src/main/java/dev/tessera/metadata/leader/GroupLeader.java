@@ -19,6 +19,7 @@ import dev.tessera.metadata.leader.garbage.ReferenceMaintenance;
 import dev.tessera.metadata.leader.move.MoveRpc;
 import dev.tessera.metadata.leader.move.RangeBalancer;
 import dev.tessera.metadata.leader.move.RangeMover;
+import dev.tessera.metadata.leader.tenant.TenantMaintenance;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.leader.term.ReplicaRpc;
 import dev.tessera.metadata.leader.write.WritePipeline;
@@ -67,6 +68,7 @@ public final class GroupLeader {
   private final ReplicaReconciler replicas;
   private final LoadMeter load;
   private final RangeBalancer balancer;
+  private final TenantMaintenance tenants;
   private @Nullable WritePipeline pipeline;
 
   public GroupLeader(
@@ -80,6 +82,7 @@ public final class GroupLeader {
     this.replicas = new ReplicaReconciler(term, epochs, handovers);
     this.load = new LoadMeter(term.getNode().metrics(), term.getMillis());
     this.balancer = new RangeBalancer(term, mover, load);
+    this.tenants = new TenantMaintenance(term, mover, epochs, this::writeMutations);
   }
 
   public void start() {
@@ -97,6 +100,7 @@ public final class GroupLeader {
         MAINTENANCE_PERIOD_MILLIS, "The cache invalidation", epochs::invalidateOutvotedEntries);
     new GarbageDrain(term).start();
     new ReferenceMaintenance(term).start();
+    tenants.start();
     term.repeatTask(
         Math.min(FIRST_EXPIRY_DELAY_MILLIS, UPLOAD_EXPIRY_PERIOD_MILLIS),
         UPLOAD_EXPIRY_PERIOD_MILLIS,
@@ -297,6 +301,7 @@ public final class GroupLeader {
     @Override
     public void onEpochOpened(EpochRecord record) {
       load.setRanges(record.ranges());
+      tenants.onEpochOpened();
       WritePipeline opened = new WritePipeline(term, record, queue, fence, this);
       pipeline = opened;
       opened.start();
@@ -320,6 +325,7 @@ public final class GroupLeader {
     @Override
     public void onBatchFinished(List<WriteRequest> requests, @Nullable ApplyResult result) {
       load.recordWrites(requests, term.getMillis());
+      tenants.onBatchFinished(requests);
     }
 
     @Override
