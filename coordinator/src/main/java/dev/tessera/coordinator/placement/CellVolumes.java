@@ -26,7 +26,7 @@ final class CellVolumes {
    */
   private static final double MAX_CELL_FRACTION = 0.1;
 
-  /** Beside blob-only nodes, a cell's volume is full at this fraction of its smallest disk. */
+  /** A cell's volume is full at this fraction of its smallest disk, if other nodes can take it. */
   private static final double MAX_VOLUME_DISK_FRACTION = 0.05;
 
   /** Beside blob-only nodes, balancing leaves a cell its newest volumes up to this fraction. */
@@ -65,16 +65,16 @@ final class CellVolumes {
         pinnedVolumeIds.add(volume.getVolume().id());
       }
     }
-    hasBlobOnlyNodes =
-        !view.getNodes(node -> node.acceptsVolumes() && node.report().groups() == null).isEmpty();
-    if (hasBlobOnlyNodes) {
+    List<ObservedNode> hosts = view.getNodes(ObservedNode::acceptsVolumes);
+    hasBlobOnlyNodes = hosts.stream().anyMatch(node -> node.report().groups() == null);
+    if (hosts.size() > ClusterView.REPLICA_COUNT) {
       volumesByCell.forEach((cell, volumes) -> limitVolumes(view.getNodes(cell), volumes));
     }
   }
 
   /**
-   * The cells get all small blobs, and so fill faster than the other nodes. Their older volumes
-   * must therefore be small enough to move, and the newer ones must stay, because a moved blob
+   * A cell can fill faster than the other nodes, so its volumes must be small enough to move.
+   * Beside blob-only nodes it always does, and its newer volumes then stay, because a moved blob
    * costs its readers a second round trip.
    */
   private void limitVolumes(List<ObservedNode> cell, List<VolumeView> oldestFirst) {
@@ -84,7 +84,7 @@ final class CellVolumes {
       int volumeId = volume.getVolume().id();
       maxBytesByVolumeId.put(volumeId, (long) (MAX_VOLUME_DISK_FRACTION * diskBytes));
       newerBytes += volume.getLiveBytes();
-      if (newerBytes <= PINNED_DISK_FRACTION * diskBytes) {
+      if (hasBlobOnlyNodes && newerBytes <= PINNED_DISK_FRACTION * diskBytes) {
         pinnedVolumeIds.add(volumeId);
       }
     }

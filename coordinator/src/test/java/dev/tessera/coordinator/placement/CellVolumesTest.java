@@ -8,6 +8,7 @@ import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Gateways write every small blob to the writable volumes of a cell. */
@@ -61,6 +62,25 @@ class CellVolumesTest extends PlannerFixture {
     assertThat(listCells()).allSatisfy(cell -> assertThat(listOpenVolumes(cell)).isNotEmpty());
   }
 
+  @Test
+  void movesVolumesOfTheOnlyWrittenCellToOtherCells() {
+    IntStream.rangeClosed(1, 12)
+        .forEach(nodeId -> cluster.storage.capacities.put(nodeId, METADATA_DISK_BYTES));
+    cluster.addStorageNodes(12, 3);
+    cluster.runUntilSteady();
+    Set<NodeRef> cell = listCells().getFirst();
+
+    for (int step = 0; step < 300; step++) {
+      writeSmallBlobs(cell, METADATA_DISK_BYTES / 200);
+      cluster.runStep();
+    }
+
+    assertThat(cluster.storage.volumeBytes.values().stream().mapToLong(bytes -> bytes).sum())
+        .isGreaterThan(METADATA_DISK_BYTES);
+    assertThat(cluster.getAvailableNodes(Role.STORAGE))
+        .allMatch(node -> node.liveBytes() < METADATA_DISK_BYTES * 6 / 10);
+  }
+
   private void formClusterWithBlobNodes() {
     for (int nodeId = 1; nodeId <= METADATA_NODE_COUNT + 12; nodeId++) {
       if (nodeId <= METADATA_NODE_COUNT) {
@@ -76,11 +96,13 @@ class CellVolumesTest extends PlannerFixture {
   }
 
   private void writeSmallBlobs(long bytesPerCell) {
-    for (Set<NodeRef> cell : listCells()) {
-      List<Volume> open = listOpenVolumes(cell);
-      open.forEach(volume ->
-          cluster.storage.volumeBytes.merge(volume.id(), bytesPerCell / open.size(), Long::sum));
-    }
+    listCells().forEach(cell -> writeSmallBlobs(cell, bytesPerCell));
+  }
+
+  private void writeSmallBlobs(Set<NodeRef> cell, long byteCount) {
+    List<Volume> open = listOpenVolumes(cell);
+    open.forEach(volume ->
+        cluster.storage.volumeBytes.merge(volume.id(), byteCount / open.size(), Long::sum));
   }
 
   private List<Volume> listWrittenVolumes() {
