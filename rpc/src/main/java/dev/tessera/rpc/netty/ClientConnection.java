@@ -66,6 +66,7 @@ final class ClientConnection extends FrameReader {
   private @Nullable EpollSocketChannel channel;
   private Consumer<ReplacementRequest> replacementListener = _ -> {};
   private long lastCallId = PING_CALL_ID;
+  private boolean isBatching;
   private boolean isProbing;
   private boolean hasReceivedSinceProbe;
   private boolean isClosed;
@@ -173,6 +174,12 @@ final class ClientConnection extends FrameReader {
               + writer.getQueuedBytes());
     }
     long callId = CallIds.createCallId(++lastCallId, batchDelayNanos);
+    if ((CallIds.getDelayNanos(callId) > 0) != isBatching
+        && channel != null
+        && channel.isActive()) {
+      isBatching = !isBatching;
+      SocketTuning.setBatching(channel, isBatching);
+    }
     writer.write(callId, method.id(), method.requestCodec(), request);
     return calls.add(callId, method, timeoutMillis);
   }

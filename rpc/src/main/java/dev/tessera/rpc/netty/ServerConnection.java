@@ -175,6 +175,9 @@ final class ServerConnection extends FrameReader {
       return;
     }
     long delayNanos = CallIds.getDelayNanos(callId);
+    if ((delayNanos == 0) != (lastDelayNanos == 0)) {
+      SocketTuning.setBatching(channel, delayNanos > 0);
+    }
     lastDelayNanos = delayNanos;
     RunningRequest running =
         new RunningRequest(

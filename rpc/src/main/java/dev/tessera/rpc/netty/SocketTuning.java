@@ -31,6 +31,9 @@ final class SocketTuning {
   /** The kernel adds the measured round trip. Its default is 200 ms. */
   private static final int MIN_RETRANSMISSION_TIMEOUT_MICROS = 20_000;
 
+  /** The kernel delays an ACK by less than the minimum timeout, and otherwise by 40 ms. */
+  private static final int BATCHING_RETRANSMISSION_TIMEOUT_MICROS = 45_000;
+
   private SocketTuning() {}
 
   /**
@@ -38,6 +41,17 @@ final class SocketTuning {
    */
   static void shortenRetransmissionTimeout(Channel channel) {
     trySetOption(channel, TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_MICROS);
+  }
+
+  /**
+   * While a client flushes on a timer, lets an ACK wait for its next packet, which also reveals a
+   * loss. Both ends must do this, or the one with the shorter timeout would retransmit too early.
+   */
+  static void setBatching(Channel channel, boolean isBatching) {
+    trySetOption(
+        channel,
+        TCP_RTO_MIN_US,
+        isBatching ? BATCHING_RETRANSMISSION_TIMEOUT_MICROS : MIN_RETRANSMISSION_TIMEOUT_MICROS);
   }
 
   /** For loopback, which has no congestion: BBR would start a timer for each 64 KiB. */

@@ -54,8 +54,8 @@ enum ReadRule implements Rule {
   UNASKED_REPLICA_CONFIRMS_NOTHING(
       new Patch(
           "EpochConfirmations",
-          "int lackingCount = round.missingCount;",
-          "if ($OFF) { round.missingCount = 1; } $0")),
+          "addedNodes.add(node); round.askNode(node);",
+          "if ($OFF) { round.recordResponse(true); } else { $0 }")),
   READ_JOINS_UNSENT_ROUND(replaceValue("EpochConfirmations", "!last.isSent", "true")),
   MISS_AWAITS_CONFIRMATION(
       replaceValue("ValidatedReads", "!confirmed", "!confirmed && !fromLeader")),
@@ -99,6 +99,7 @@ enum ReadRule implements Rule {
                   P3_MONOTONIC_READS),
               new Mutant(GATEWAY_CONFIRMS_EPOCH, EPOCH_CHANGES, P2_FRESHNESS),
               new Mutant(GATEWAY_CONFIRMATION_MAJORITY, EPOCH_CHANGES, P2_FRESHNESS),
+              new Mutant(UNASKED_REPLICA_CONFIRMS_NOTHING, EPOCH_CHANGES, P2_FRESHNESS),
               new Mutant(READ_JOINS_UNSENT_ROUND, EPOCH_CHANGES, P2_FRESHNESS),
               new Mutant(MISS_AWAITS_CONFIRMATION, EPOCH_CHANGES, P2_FRESHNESS),
               new Mutant(FOLLOWER_REFILL_NEEDS_MARKER, LAGGING_REPLICAS, P2_FRESHNESS),

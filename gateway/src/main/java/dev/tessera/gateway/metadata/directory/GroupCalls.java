@@ -14,8 +14,10 @@ import dev.tessera.rpc.batch.BatchLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
@@ -51,6 +53,7 @@ public final class GroupCalls {
   private final Scheduler scheduler;
   private final RpcClient rpc;
   private final GroupDirectory directory;
+  private final RefreshLimiter refreshLimiter;
   private final HedgePolicy validationPolicy;
   private final HedgePolicy refillPolicy;
   private final List<Call> calls = new ArrayList<>();
@@ -63,6 +66,7 @@ public final class GroupCalls {
     this.scheduler = loop.getScheduler();
     this.rpc = rpc;
     this.directory = directory;
+    this.refreshLimiter = new RefreshLimiter(rpc.getFailureDetector());
     this.validationPolicy = createPolicy(HedgePolicy.READ_HEDGE_MILLIS);
     this.refillPolicy = createPolicy(HedgePolicy.READ_HEDGE_MILLIS);
   }
@@ -198,13 +202,17 @@ public final class GroupCalls {
 
   private void checkRoutes() {
     sampleLatency();
+    Set<Integer> slowGroupIds = new HashSet<>();
     for (Call call : List.copyOf(calls)) {
       if (call.result().isDone()) {
         continue;
       }
       if (!call.isCurrent().test(getRecord(call.groupId()))) {
         call.result().completeExceptionally(createObsoleteException(call.groupId()));
-      } else if (isSlow(call)) {
+      } else if (isSlow(call)
+          && slowGroupIds.add(call.groupId())
+          && refreshLimiter.admitRefresh(
+              call.groupId(), getRecord(call.groupId()), scheduler.getMillis())) {
         directory.requestRefresh(call.groupId());
       }
     }
