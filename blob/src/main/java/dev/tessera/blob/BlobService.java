@@ -25,6 +25,7 @@ import dev.tessera.protocol.blob.BlobReport;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.LocalBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.task.TaskStatus;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.FailFastClient;
 import dev.tessera.rpc.NodeRef;
@@ -223,11 +224,14 @@ public final class BlobService implements AutoCloseable {
         });
     Scrubber scrubber = new Scrubber(store, settings.scrubBytesPerSecond(), metrics);
     long intervalMillis = settings.scrubIntervalMillis();
-    scheduler.scheduleTask(
-        "scrub",
-        Math.min(intervalMillis, MAX_FIRST_SCRUB_DELAY_MILLIS),
-        intervalMillis,
-        scrubber::scrubSegments);
+    scheduler
+        .scheduleTask(
+            "scrub",
+            Math.min(intervalMillis, MAX_FIRST_SCRUB_DELAY_MILLIS),
+            intervalMillis,
+            scrubber::scrubSegments)
+        .reportBacklog(TaskStatus.Backlog.BYTES, scrubber::getRemainingBytes)
+        .exposeThrottle(scrubber.getThrottle());
   }
 
   public LocalBlobs getLocalBlobs() {
@@ -243,6 +247,10 @@ public final class BlobService implements AutoCloseable {
         repair.getRepairedBytes(),
         repair.countCorruptBlobs(),
         reconciler.describeVolumes());
+  }
+
+  public BackgroundScheduler getScheduler() {
+    return scheduler;
   }
 
   /** Returns whether commits have been slow for seconds. Callable from any thread. */

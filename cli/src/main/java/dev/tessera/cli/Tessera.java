@@ -8,6 +8,7 @@ import dev.tessera.cli.admin.GroupRestartCommand;
 import dev.tessera.cli.admin.KeyCommand;
 import dev.tessera.cli.admin.StateCommand;
 import dev.tessera.cli.admin.StatusCommand;
+import dev.tessera.cli.admin.TaskCommand;
 import dev.tessera.cli.admin.UpgradeCommand;
 import dev.tessera.cli.load.BenchCommand;
 import dev.tessera.cli.load.ChaosCommand;
@@ -49,6 +50,7 @@ public final class Tessera {
           KeyCommand.class,
           BucketCommand.class,
           AuditCommand.class,
+          TaskCommand.class,
           DecommissionCommand.Parent.class,
           StateCommand.class,
           GroupRestartCommand.Parent.class,

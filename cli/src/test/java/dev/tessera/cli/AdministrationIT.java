@@ -195,6 +195,27 @@ class AdministrationIT {
   }
 
   @Test
+  void listsBackgroundTasksAndChangesTheirRates() throws IOException {
+    assertThat(
+            cluster
+                .runCommand("task", "set-rate", "repair", "96MiB", "--node=storage-2")
+                .requireSuccess())
+        .hasLineCount(2);
+
+    assertThat(cluster.runCommand("task", "list", "--all").requireSuccess())
+        .containsPattern("storage-1 +repair +0 blobs +128.0 MiB/s")
+        .containsPattern("storage-2 +repair +0 blobs +96.0 MiB/s")
+        .containsPattern("storage-3 +scrub.* 32.0 MiB/s")
+        .containsPattern("lifecycle-1 +\\d+ buckets");
+    assertThat(cluster.runCommand("task", "set-rate", "gossip", "1MiB").errors())
+        .contains("No task named gossip has a rate");
+    assertThat(cluster.runCommand("task", "set-rate", "repair", "1KiB").errors())
+        .contains("at least 64.0 KiB");
+    assertThat(cluster.runCommand("task", "list", "--node=missing").errors())
+        .contains("No storage node is named missing");
+  }
+
+  @Test
   void statusPageReportsGroupsAndHotPrefixes() throws IOException {
     Process page =
         Launcher.createProcess(List.of("status-page", "--data-dir=" + directory)).start();

@@ -136,14 +136,17 @@ public final class StorageNode extends NodeCommand {
     node.followWireVersion(coordinator.getMap());
     coordinator.setStartedWithGroups(!disk.raftHost().listGroups().isEmpty());
 
+    TaskService tasks = new TaskService(disk.raftHost());
+    tasks.start(node.getServer());
     CompletableFuture<LocalBlobs> localBlobs = new CompletableFuture<>();
     // The replicas open on their own thread, while this one recovers the blob store.
     BooleanSupplier isCurrent =
         onlyService == Service.BLOBS
             ? () -> true
-            : startMetadata(node, disk, coordinator, rowCacheBytes, localBlobs);
+            : startMetadata(node, disk, coordinator, rowCacheBytes, localBlobs, tasks);
     if (onlyService != Service.METADATA) {
-      localBlobs.complete(startBlobs(node, disk, coordinator, controlLoop, serviceCacheBytes));
+      localBlobs.complete(
+          startBlobs(node, disk, coordinator, controlLoop, serviceCacheBytes, tasks));
     }
     coordinator.start();
     node.getLifecycle().setReadiness(() -> coordinator.isFormed() && isCurrent.getAsBoolean());
@@ -170,7 +173,12 @@ public final class StorageNode extends NodeCommand {
   }
 
   private LocalBlobs startBlobs(
-      Node node, Node.Disk disk, CoordinatorClient coordinator, RpcLoop loop, long cacheBytes)
+      Node node,
+      Node.Disk disk,
+      CoordinatorClient coordinator,
+      RpcLoop loop,
+      long cacheBytes,
+      TaskService tasks)
       throws IOException {
     BlobService blobs =
         BlobService.start(
@@ -186,6 +194,7 @@ public final class StorageNode extends NodeCommand {
     blobs.setMetadataCompactionBytes(disk.raftHost()::getCompactionBytes);
     blobs.setBlockedSnapshots((groupId, appliedTerm) ->
         disk.raftHost().findBlockedSnapshotSender(GroupHost.NAME_PREFIX + groupId, appliedTerm));
+    tasks.setScheduler(blobs.getScheduler());
     coordinator.reportBlobs(blobs::getReport);
     if (onlyService == Service.BLOBS) {
       // No metadata log measures this disk.
@@ -200,7 +209,8 @@ public final class StorageNode extends NodeCommand {
       Node.Disk disk,
       CoordinatorClient coordinator,
       long rowCacheBytes,
-      CompletableFuture<LocalBlobs> localBlobs) {
+      CompletableFuture<LocalBlobs> localBlobs,
+      TaskService tasks) {
     RpcLoop loop = node.wrapLoop(node.getServer().startPacedLoop("metadata"));
     node.startWitness(
         node.shareServerLoop(),
@@ -227,6 +237,7 @@ public final class StorageNode extends NodeCommand {
                 stolenTime::getPercent));
     localBlobs.thenAccept(metadata::setLocalBlobs);
     metadata.start(node.getServer());
+    tasks.setMetadata(metadata);
     new RestartService(metadata, disk.raftHost()).start(node.getServer());
     GroupHost groups =
         new GroupHost(metadata, disk.raftHost(), Node.startBlockingThread("group-host"));

@@ -127,7 +127,9 @@ public enum Scenario {
       REDELIVER_REQUESTS,
       CRASH_LEADER,
       MOVE_RANGE,
-      DELETE_BUCKET);
+      DELETE_BUCKET),
+  /** Writes wait in gateways while the storage nodes restart, and so forget the later writes. */
+  RESTORED_LEADERS(DELAY_WRITES, DELAY_WRITES, DELAY_WRITES, RESTART_STORAGE_BEHIND_WITNESS);
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<Fault> faults;
@@ -154,7 +156,7 @@ public enum Scenario {
       return List.of(scenario, POOLED_WRITES);
     }
     if (scenario == PAUSES) {
-      return List.of(scenario, LEADER_FAILOVER, DELAYED_WRITES);
+      return List.of(scenario, LEADER_FAILOVER, DELAYED_WRITES, RESTORED_LEADERS);
     }
     if (scenario == MOVES) {
       return List.of(scenario, BALANCING, DIVERGED_LEADER);

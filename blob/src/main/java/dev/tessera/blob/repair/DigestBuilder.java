@@ -13,7 +13,7 @@ import java.time.Duration;
 final class DigestBuilder implements BackgroundScheduler.Task {
   static final long PAUSE_MILLIS = 1_000;
 
-  /** Bounds how long a page holds the index's lock, to about 2 ms. */
+  /** Bounds how long a page holds the index's lock, to a few milliseconds. */
   private static final int ROWS_PER_PAGE = 2048;
 
   private final BlobIndex index;

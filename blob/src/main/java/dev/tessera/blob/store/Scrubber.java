@@ -33,6 +33,15 @@ public final class Scrubber {
     metrics.gauge("tessera.blob.scrub.remaining.bytes", this, scrubber -> scrubber.remainingBytes);
   }
 
+  /** Returns the live bytes that the running pass has yet to verify. Thread-safe. */
+  public long getRemainingBytes() {
+    return remainingBytes;
+  }
+
+  public Throttle getThrottle() {
+    return throttle;
+  }
+
   /** Verifies the segments that exist now. A pass that a restart interrupted is continued. */
   public void scrubSegments() throws InterruptedException {
     int scrubbedId = index.getProperty(Property.SCRUBBED_SEGMENT_ID);

@@ -7,6 +7,7 @@ import static dev.tessera.simulation.Invariant.NO_LATE_WRITE;
 import static dev.tessera.simulation.Invariant.P1_DURABILITY;
 import static dev.tessera.simulation.Scenario.DELAYED_WRITES;
 import static dev.tessera.simulation.Scenario.PAUSES;
+import static dev.tessera.simulation.Scenario.RESTORED_LEADERS;
 import static dev.tessera.simulation.mutant.Patch.replaceValue;
 import static dev.tessera.simulation.mutant.Patch.skipStatement;
 
@@ -40,6 +41,13 @@ enum LateWriteRule implements Rule {
       new Patch(
           "RecentWrites", "adopted.getEvictedBounds().raiseBounds(version", "$0 * ($OFF ? 0 : 1)"),
       new Patch("RecentWrites", "[index], version", "[index], $OFF ? 1 : version")),
+  STAMP_FOLLOWS_RESTORE(
+      new Patch("RecentWrites", "if (version > 0) {", "$0 if ($OFF) version = 1;")),
+  ARRIVAL_FOLLOWS_RESTORE(
+      new Patch(
+          "RecentWrites",
+          "version, nanoClock.getAsLong()",
+          "version, $OFF ? Long.MIN_VALUE : nanoClock.getAsLong()")),
   ADOPTION_BRINGS_ARRIVALS(replaceValue("RecentWrites", "index >= 0", "false")),
   MOVE_EXPORTS_ARRIVALS(
       replaceValue("RangeMover", "recentWrites.exportWrites(move.range())", "null")),
@@ -82,6 +90,8 @@ enum LateWriteRule implements Rule {
               new Mutant(FINISHED_BATCH_FENCES, PAUSES, ABANDONED_WRITE_ORDER),
               new Mutant(FOLLOWERS_REMEMBER_WRITES, DELAYED_WRITES, DELAYED_WRITE_ORDER),
               new Mutant(STAMP_FOLLOWS_ADOPTION, DELAYED_WRITES, ABANDONED_WRITE_ORDER),
+              new Mutant(STAMP_FOLLOWS_RESTORE, RESTORED_LEADERS, ABANDONED_WRITE_ORDER),
+              new Mutant(ARRIVAL_FOLLOWS_RESTORE, RESTORED_LEADERS, DELAYED_WRITE_ORDER),
               new Mutant(ADOPTION_BRINGS_ARRIVALS, DELAYED_WRITES, DELAYED_WRITE_ORDER),
               new Mutant(MOVE_EXPORTS_ARRIVALS, DELAYED_WRITES, NO_FALSE_CONFLICT),
               new Mutant(OVERTAKEN_WRITE_REFUSED, DELAYED_WRITES, DELAYED_WRITE_ORDER),

@@ -1,0 +1,73 @@
+package dev.tessera.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tessera.blob.node.BackgroundScheduler;
+import dev.tessera.metadata.MetadataService;
+import dev.tessera.protocol.task.TaskRpc;
+import dev.tessera.protocol.task.TaskRpc.TaskList;
+import dev.tessera.protocol.task.TaskStatus;
+import dev.tessera.protocol.task.TaskStatus.Backlog;
+import dev.tessera.raft.jraft.JraftHost;
+import dev.tessera.rpc.RpcServer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@code tessera task} for the services that a storage node has started so far. */
+final class TaskService {
+  private final JraftHost raftHost;
+  private volatile @Nullable MetadataService metadata;
+  private volatile @Nullable BackgroundScheduler scheduler;
+
+  TaskService(JraftHost raftHost) {
+    this.raftHost = raftHost;
+  }
+
+  void start(RpcServer server) {
+    server.register(TaskRpc.LIST_TASKS, Node.startBlockingThread("tasks"), _ -> listTasks());
+    server.register(TaskRpc.SET_TASK_RATE, request -> completedFuture(setRate(request)));
+  }
+
+  void setMetadata(MetadataService service) {
+    metadata = service;
+  }
+
+  void setScheduler(BackgroundScheduler blobScheduler) {
+    scheduler = blobScheduler;
+  }
+
+  private CompletableFuture<TaskList> listTasks() {
+    List<TaskStatus> tasks = new ArrayList<>();
+    BackgroundScheduler currentScheduler = scheduler;
+    if (currentScheduler != null) {
+      tasks.addAll(currentScheduler.describeTasks());
+    }
+    raftHost
+        .estimateUncomparedBytes()
+        .forEach((groupName, byteCount) ->
+            tasks.add(
+                new TaskStatus(
+                    "compare-" + groupName,
+                    0,
+                    0,
+                    0,
+                    "",
+                    new Backlog(byteCount, Backlog.BYTES),
+                    0)));
+    MetadataService currentMetadata = metadata;
+    return (currentMetadata == null
+            ? completedFuture(List.<TaskStatus>of())
+            : currentMetadata.describeTasks())
+        .thenApply(leaderTasks -> {
+          tasks.addAll(leaderTasks);
+          return new TaskList(tasks);
+        });
+  }
+
+  private TaskList setRate(TaskRpc.SetRate request) {
+    BackgroundScheduler currentScheduler = scheduler;
+    return new TaskList(currentScheduler == null ? List.of() : currentScheduler.setRate(request));
+  }
+}
