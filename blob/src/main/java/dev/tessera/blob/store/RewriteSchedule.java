@@ -18,6 +18,9 @@ final class RewriteSchedule {
   /** A segment of less than {@code segmentBytes} divided by this is short. */
   private static final int SHORT_SEGMENT_DIVISOR = 8;
 
+  /** Unused time counts up to this limit, so that the compactor's pauses do not lower the rate. */
+  private static final long MAX_BURST_MILLIS = 1_000;
+
   private final BlobStore store;
   private final long bytesPerSecond;
   private final long selectionIntervalMillis;
@@ -61,8 +64,7 @@ final class RewriteSchedule {
       pendingBytes = selectedIds.isEmpty() ? 0 : Math.max(0, pendingBytes - segment.liveBytes());
       // Compaction may have removed the segment since the selection.
       if (segment.sealed()) {
-        nextRewriteMillis =
-            nowMillis + TimeUnit.SECONDS.toMillis(segment.length()) / bytesPerSecond;
+        nextRewriteMillis = Math.max(nextRewriteMillis, nowMillis - MAX_BURST_MILLIS) + TimeUnit.SECONDS.toMillis(segment.length()) / bytesPerSecond;
         return segment;
       }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
+import dev.tessera.rpc.WireVersions;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -58,14 +59,21 @@ class SegmentRecoveryTest {
     DELETED
   }
 
-  private static BlobStore openStore(Path root) throws IOException {
+  /** Returns whether new segments get footers, from which a rebuild reads no records. */
+  boolean usesFooters() {
+    return false;
+  }
+
+  private BlobStore openStore(Path root) throws IOException {
     SegmentFiles files =
         new SegmentFiles(root.resolve("segments")) {
           @Override
           protected void syncBlocks(FileChannel segment) {}
         };
-    return new BlobStore(
+    BlobStore store = new BlobStore(
         root.resolve("index"), files, SEGMENT_BYTES, Long.MAX_VALUE, new SimpleMeterRegistry());
+    store.setWireVersion(() -> WireVersions.VERSION_4 - (usesFooters() ? 0 : 1));
+    return store;
   }
 
   private static ByteBuffer encodeBlob(BlobRef blob, byte[] content) {
@@ -175,7 +183,7 @@ class SegmentRecoveryTest {
         target.offset(),
         random);
 
-    boolean needsScrubber = indexState != IndexState.DELETED && !changesLength(fault);
+    boolean needsScrubber = (usesFooters() || indexState != IndexState.DELETED) && !changesLength(fault);
     for (int start = 0; start < 2; start++) {
       try (BlobStore store = openStore(image)) {
         if (start == 0) {
