@@ -64,7 +64,9 @@ final class RewriteSchedule {
       pendingBytes = selectedIds.isEmpty() ? 0 : Math.max(0, pendingBytes - segment.liveBytes());
       // Compaction may have removed the segment since the selection.
       if (segment.sealed()) {
-        nextRewriteMillis = Math.max(nextRewriteMillis, nowMillis - MAX_BURST_MILLIS) + TimeUnit.SECONDS.toMillis(segment.length()) / bytesPerSecond;
+        nextRewriteMillis =
+            Math.max(nextRewriteMillis, nowMillis - MAX_BURST_MILLIS)
+                + TimeUnit.SECONDS.toMillis(segment.length()) / bytesPerSecond;
         return segment;
       }
     }

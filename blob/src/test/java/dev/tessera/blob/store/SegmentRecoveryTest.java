@@ -70,8 +70,9 @@ class SegmentRecoveryTest {
           @Override
           protected void syncBlocks(FileChannel segment) {}
         };
-    BlobStore store = new BlobStore(
-        root.resolve("index"), files, SEGMENT_BYTES, Long.MAX_VALUE, new SimpleMeterRegistry());
+    BlobStore store =
+        new BlobStore(
+            root.resolve("index"), files, SEGMENT_BYTES, Long.MAX_VALUE, new SimpleMeterRegistry());
     store.setWireVersion(() -> WireVersions.VERSION_4 - (usesFooters() ? 0 : 1));
     return store;
   }
@@ -183,7 +184,8 @@ class SegmentRecoveryTest {
         target.offset(),
         random);
 
-    boolean needsScrubber = (usesFooters() || indexState != IndexState.DELETED) && !changesLength(fault);
+    boolean needsScrubber =
+        (usesFooters() || indexState != IndexState.DELETED) && !changesLength(fault);
     for (int start = 0; start < 2; start++) {
       try (BlobStore store = openStore(image)) {
         if (start == 0) {
