@@ -32,6 +32,7 @@ import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.netty.PacedLoop;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -133,7 +134,8 @@ public final class BlobService implements AutoCloseable {
     this.metrics = metrics;
     scheduler = new BackgroundScheduler(metrics);
     cache = new BlobCache(settings.cacheBytes());
-    smallPool = scheduler.createPool("read-small", SMALL_READ_THREAD_COUNT);
+    smallPool =
+        PacedLoop.coalesceTasks(scheduler.createPool("read-small", SMALL_READ_THREAD_COUNT));
     localBlobs = new AttachmentReader(peers, store, cache, smallPool, metrics);
     leases = new Leases(peers::getMillis, settings.graceMillis());
     generation = new UploadGeneration(store.getIndex(), leases);

@@ -81,8 +81,8 @@ final class PacketCounter {
     }
 
     /** Returns the window for {@link #sendResponse}. */
-    long startRequest() {
-      return delayNanos == 0 ? 0 : coalescer.recordRequest(delayNanos);
+    long startRequest(boolean waitsForCommit) {
+      return delayNanos == 0 ? 0 : coalescer.recordRequest(delayNanos, waitsForCommit);
     }
 
     void sendResponse(long window, Runnable delivery) {

@@ -189,7 +189,8 @@ final class SimulatedNetwork {
 
     private void handleRequest(SimulatedProcess process) {
       if (packets != null) {
-        window = packets.getConnection(client, scheduler, server).startRequest();
+        window =
+            packets.getConnection(client, scheduler, server).startRequest(method.waitsForCommit());
       }
       Q request = method.requestCodec().decode(encodedRequest);
       Consumer<Object> responseObserver = observer.observeRequest(server, method, request);

@@ -17,7 +17,7 @@ public final class BlobRpc {
 
   /** Stores blobs on one replica. Idempotent, and durable when acknowledged. */
   public static final RpcMethod<WriteBlobs, WriteResult> WRITE_SMALL_BLOBS =
-      RpcMethod.of(71, "writeSmallBlobs", WriteBlobs.class, WriteResult.class);
+      RpcMethod.of(71, "writeSmallBlobs", WriteBlobs.class, WriteResult.class).withCommit();
 
   public static final RpcMethod<WriteBlobs, WriteResult> WRITE_LARGE_BLOBS =
       RpcMethod.of(72, "writeLargeBlobs", WriteBlobs.class, WriteResult.class).onBulkLane();

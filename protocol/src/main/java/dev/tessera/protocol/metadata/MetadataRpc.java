@@ -18,7 +18,7 @@ public final class MetadataRpc {
 
   /** To the leader. */
   public static final RpcMethod<WriteCall, WriteResult> WRITE =
-      RpcMethod.of(41, "write", WriteCall.class, WriteResult.class);
+      RpcMethod.of(41, "write", WriteCall.class, WriteResult.class).withCommit();
 
   /** To any replica. */
   public static final RpcMethod<ReadRequest, ReadResponse> READ =

@@ -6,12 +6,17 @@ import dev.tessera.rpc.Scheduler;
  * Gives each request packet of a client that flushes on a timer one response packet. Confined to
  * the scheduler of its server connection.
  *
- * <p>A packet's requests form a <em>window</em>. Their responses leave when all are ready, or after
- * an eighth of the client's delay. A later response, such as that of a write, leaves with those of
- * the next window, or else shortly after that was due.
+ * <p>A packet's reads form a <em>window</em>. Their responses leave when all are ready, or after a
+ * quarter of the client's delay. A later one gets its own packet. No window waits for a write,
+ * whose response leaves with those of the next window, or else shortly after that was due.
  */
 public final class ResponseCoalescer {
-  private static final int WINDOWS_PER_DELAY = 8;
+  private static final int WINDOWS_PER_DELAY = 4;
+
+  /** A window ends just before the second poll after its start. */
+  private static final int POLLS_PER_DELAY = 2 * WINDOWS_PER_DELAY - 1;
+
+  private static final long NO_WINDOW = -1;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Scheduler scheduler;
@@ -30,15 +35,13 @@ public final class ResponseCoalescer {
     this.flushResponses = flushResponses;
   }
 
-  /**
-   * Returns the period with which a server may poll, so that a window has ended at its next poll.
-   */
+  /** Returns the period with which the server of a client with {@code delayNanos} may poll. */
   public static long getPollPeriodNanos(long delayNanos) {
-    return delayNanos / (WINDOWS_PER_DELAY - 1);
+    return delayNanos / POLLS_PER_DELAY;
   }
 
   /** Returns the window of a request whose client flushes every {@code delayNanos}. */
-  public long recordRequest(long delayNanos) {
+  public long recordRequest(long delayNanos, boolean waitsForCommit) {
     long nowNanos = scheduler.getNanos();
     if (nowNanos >= windowEndNanos) {
       windowNumber++;
@@ -47,6 +50,9 @@ public final class ResponseCoalescer {
       if (dueNanos != NEVER) {
         advanceDueTime(windowEndNanos);
       }
+    }
+    if (waitsForCommit) {
+      return NO_WINDOW;
     }
     runningCount++;
     return windowNumber;
@@ -58,11 +64,13 @@ public final class ResponseCoalescer {
       runningCount--;
     }
     long nowNanos = scheduler.getNanos();
-    advanceDueTime(
-        // A polling server sees a response that was in time only after the window's end.
-        nowNanos - delayNanos / WINDOWS_PER_DELAY < windowEndNanos
-            ? windowEndNanos
-            : nowNanos + delayNanos + delayNanos / WINDOWS_PER_DELAY);
+    if (nowNanos < windowEndNanos) {
+      advanceDueTime(windowEndNanos);
+    } else if (window == NO_WINDOW) {
+      advanceDueTime(nowNanos + delayNanos + delayNanos / WINDOWS_PER_DELAY);
+    } else {
+      advanceDueTime(nowNanos);
+    }
   }
 
   /** The check follows the iteration, in which more requests of the packet may start. */

@@ -181,7 +181,9 @@ final class ServerConnection extends FrameReader {
     lastDelayNanos = delayNanos;
     RunningRequest running =
         new RunningRequest(
-            callId, requestBytes, delayNanos == 0 ? 0 : coalescer.recordRequest(delayNanos));
+            callId,
+            requestBytes,
+            delayNanos == 0 ? 0 : coalescer.recordRequest(delayNanos, method.waitsForCommit()));
     CompletableFuture<R> result;
     try {
       result = registration.handler().apply(request);

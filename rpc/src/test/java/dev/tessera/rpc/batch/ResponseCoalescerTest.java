@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A client flushes every 16 ms, so a window lasts 2 ms. */
+/** A client flushes every 16 ms, so a window lasts 4 ms. */
 class ResponseCoalescerTest {
   private static final int DELAY_MILLIS = 16;
   private static final long DELAY_NANOS = DELAY_MILLIS * 1_000_000L;
@@ -29,19 +29,30 @@ class ResponseCoalescerTest {
   }
 
   @Test
-  void sendsALateResponseWithThoseOfTheNextPacket() {
-    receivePacket(0, 5);
+  void sendsALateReadInItsOwnPacket() {
+    receivePacket(0, 6);
     receivePacket(0);
-    scheduler.advanceClock(100);
-    assertThat(flushMillis).containsExactly(2L, 16L);
-    assertThat(waitsMillis).containsExactly(2L, 11L, 0L);
+
+    assertThat(flushMillis).containsExactly(4L, 6L, 16L);
   }
 
   @Test
-  void sendsALateResponseAloneIfNoPacketFollows() {
-    receivePacket(5);
+  void sendsAWriteWithTheNextPacketAndDelaysNoReadForIt() {
+    startRequest(5, /* waitsForCommit= */ true);
+    receivePacket(0);
+    receivePacket(0);
     scheduler.advanceClock(100);
-    assertThat(flushMillis).containsExactly(23L);
+
+    assertThat(flushMillis).containsExactly(0L, 16L);
+    assertThat(waitsMillis).containsExactly(0L, 11L, 0L);
+  }
+
+  @Test
+  void sendsAWriteAloneIfNoPacketFollows() {
+    startRequest(5, /* waitsForCommit= */ true);
+    scheduler.advanceClock(100);
+
+    assertThat(flushMillis).containsExactly(25L);
   }
 
   @ParameterizedTest
@@ -49,22 +60,23 @@ class ResponseCoalescerTest {
   void sendsEveryResponseWithinABoundAtAnyTiming(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     for (int count = 0; count < 2_000; count++) {
-      startRequest(random.nextBoolean() ? 0 : random.nextInt(3 * DELAY_MILLIS));
+      startRequest(
+          random.nextBoolean() ? 0 : random.nextInt(3 * DELAY_MILLIS), random.nextBoolean());
       scheduler.advanceClock(random.nextBoolean() ? 0 : random.nextInt(3 * DELAY_MILLIS));
     }
     scheduler.advanceClock(100);
-    assertThat(waitsMillis).hasSize(2_000).allMatch(millis -> millis <= DELAY_MILLIS + 2);
+    assertThat(waitsMillis).hasSize(2_000).allMatch(millis -> millis <= DELAY_MILLIS + 4);
   }
 
   private void receivePacket(int... durationsMillis) {
     for (int durationMillis : durationsMillis) {
-      startRequest(durationMillis);
+      startRequest(durationMillis, /* waitsForCommit= */ false);
     }
     scheduler.advanceClock(DELAY_MILLIS);
   }
 
-  private void startRequest(int durationMillis) {
-    long window = coalescer.recordRequest(DELAY_NANOS);
+  private void startRequest(int durationMillis, boolean waitsForCommit) {
+    long window = coalescer.recordRequest(DELAY_NANOS, waitsForCommit);
     Runnable respond =
         () -> {
           heldSinceMillis.add(scheduler.getMillis());
