@@ -63,7 +63,8 @@ So every new segment has a salt, the footer follows the last sync and has none o
 The price: a rebuild no longer verifies records, so corrupt ones wait for a read or the scrubber. Where that could lose data, it does verify. A repair leaves a corrupt and an intact record of one blob,
 and indexing the first would make compaction delete the second.
 
-A crash leaves up to 51 open segments instead of 3, and the next start reads them: at most about 3.5 GiB, and about 0.8 GiB with 12 volumes.
+A crash leaves up to 51 open segments instead of 3, and the next start reads them: by my estimate at most 3.5 GiB, and 0.8 GiB with 12 volumes.
+I had assumed that a stop seals them. An upgrade of a real cluster from 0.2.0 showed otherwise: a node halts without closing its store, so every restart pays this.
 
 ## Compaction
 
