@@ -103,7 +103,7 @@ final class BlobWriter {
       queuesIndex = index;
       localQueues.clear(); // They still send the blobs that they have.
     }
-    List<Volume> volumes = index.listLocalVolumes(group);
+    List<Volume> volumes = context.selector().listLocalVolumes(index, group);
     if (volumes.isEmpty()) {
       return defaultQueue;
     }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class VolumeIndex {
   static final int REPLICA_COUNT = 3;
 
-  /** Bounds the connections for one leader that has no cell. */
-  private static final int MAX_VOLUMES_PER_LEADER = 4;
+  /** Bounds the connections for the blobs of one leader. */
+  private static final int MAX_VOLUMES_PER_LEADER = 8;
 
   private final ClusterMap map;
   private final Map<Integer, Volume> volumes = new HashMap<>();
@@ -108,16 +108,16 @@ final class VolumeIndex {
     return writableVolumes;
   }
 
-  /**
-   * Returns the writable volumes on exactly the replicas of {@code group}, or else some on its
-   * leader, or none. All groups of one cell get the same list object.
-   */
-  List<Volume> listLocalVolumes(EpochRecord group) {
-    List<Volume> ofCell =
-        group.fenceSet().size() == REPLICA_COUNT
-            ? writableByReplicaSet.get(ReplicaSet.of(group.fenceSet()))
-            : null;
-    return ofCell != null ? ofCell : writableByNodeId.getOrDefault(group.leader().id(), List.of());
+  /** Returns the writable volumes on exactly {@code nodes}, always in the same list object. */
+  List<Volume> listCellVolumes(List<NodeRef> nodes) {
+    return nodes.size() == REPLICA_COUNT
+        ? writableByReplicaSet.getOrDefault(ReplicaSet.of(nodes), List.of())
+        : List.of();
+  }
+
+  /** Returns some writable volumes with a replica on {@code node}, always in the same list object. */
+  List<Volume> listNodeVolumes(NodeRef node) {
+    return writableByNodeId.getOrDefault(node.id(), List.of());
   }
 
   /** Returns the index of the replica that caches a batch and is therefore read first. */

@@ -1,5 +1,6 @@
 package dev.tessera.gateway.blob;
 
+import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.gateway.hedge.PeerState;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.NodeRef;
@@ -60,11 +61,23 @@ final class VolumeSelector {
   }
 
   /**
+   * Returns the volumes from which the leader of {@code group} can attach a blob: those of its cell,
+   * or others of the leader while a follower is not responsive. Empty if the leader is not.
+   */
+  List<Volume> listLocalVolumes(VolumeIndex index, EpochRecord group) {
+    List<Volume> ofCell = index.listCellVolumes(group.fenceSet());
+    if (!ofCell.isEmpty() && areResponsive(group.fenceSet())) {
+      return ofCell;
+    }
+    return areResponsive(List.of(group.leader())) ? index.listNodeVolumes(group.leader()) : List.of();
+  }
+
+  /**
    * Returns one of {@code localVolumes} whose replicas are all healthy and not slow, or else the
    * result of {@link #selectTarget()}.
    */
   @Nullable Target selectTarget(List<Volume> localVolumes) {
-    int count = Math.min(localVolumes.size(), MAX_DRAW_COUNT);
+    int count = Math.min(localVolumes.size(), MAX_TARGET_COUNT);
     int start = count > 1 ? random.nextInt(localVolumes.size()) : 0;
     for (int step = 0; step < count; step++) {
       Volume volume = localVolumes.get((start + step) % localVolumes.size());

@@ -55,6 +55,11 @@ class CellWriteTest implements RpcClient {
   private final VirtualScheduler scheduler = new VirtualScheduler();
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private final Map<BlobRef, List<Integer>> cachingNodeIds = new HashMap<>();
+  private final List<Volume> volumes =
+      new ArrayList<>(
+          IntStream.rangeClosed(1, 4)
+              .mapToObj(id -> new Volume(id, 1, createNodes(3 * id - 2, 3 * id - 1, 3 * id), true))
+              .toList());
   private List<NodeRef> groupReplicas = createNodes(1, 2, 3);
   private int wireVersion = WireVersions.VERSION_4;
   private Fault fault;
@@ -80,6 +85,20 @@ class CellWriteTest implements RpcClient {
 
     for (int index = 0; index < blobs.size(); index++) {
       assertThat(blobs.get(index).volumeId()).isEqualTo(2 + index % 3);
+    }
+  }
+
+  @Test
+  void keepsBlobsOnTheirLeadersWhileAnotherNodeOfTheCellFails() {
+    fault = Fault.FAILING_NODE;
+    volumes.add(new Volume(5, 1, createNodes(1, 4, 7), true));
+    volumes.add(new Volume(6, 1, createNodes(3, 5, 8), true));
+
+    List<BlobRef> blobs = writeBlobs(BLOB_LENGTH);
+
+    for (int index = 30; index < blobs.size(); index += 3) {
+      assertThat(List.of(blobs.get(index), blobs.get(index + 2))).extracting(BlobRef::volumeId).containsExactly(5, 6);
+      assertThat(cachingNodeIds.get(blobs.get(index))).containsExactly(1);
     }
   }
 
@@ -111,16 +130,7 @@ class CellWriteTest implements RpcClient {
 
   /** The blob with index {@code i} has a key whose leader is replica {@code i % 3}. */
   private List<BlobRef> writeBlobs(int length) {
-    ClusterMap map =
-        new ClusterMap(
-            1,
-            List.of(),
-            List.of(),
-            IntStream.rangeClosed(1, 4)
-                .mapToObj(
-                    id -> new Volume(id, 1, createNodes(3 * id - 2, 3 * id - 1, 3 * id), true))
-                .toList(),
-            wireVersion);
+    ClusterMap map = new ClusterMap(1, List.of(), List.of(), volumes, wireVersion);
     BlobQueues queues =
         new BlobQueues(
             BatchLoop.createShared(scheduler, new FixedBatchPolicy(3_000_000, false), metrics),
