@@ -3,7 +3,6 @@ package dev.tessera.gateway.blob;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;
-import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -115,7 +114,9 @@ final class VolumeIndex {
         : List.of();
   }
 
-  /** Returns some writable volumes with a replica on {@code node}, always in the same list object. */
+  /**
+   * Returns some writable volumes with a replica on {@code node}, always in the same list object.
+   */
   List<Volume> listNodeVolumes(NodeRef node) {
     return writableByNodeId.getOrDefault(node.id(), List.of());
   }

@@ -1,8 +1,8 @@
 package dev.tessera.gateway.blob;
 
-import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.gateway.hedge.PeerState;
 import dev.tessera.protocol.cluster.Volume;
+import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Scheduler;
 import java.util.ArrayList;
@@ -61,15 +61,17 @@ final class VolumeSelector {
   }
 
   /**
-   * Returns the volumes from which the leader of {@code group} can attach a blob: those of its cell,
-   * or others of the leader while a follower is not responsive. Empty if the leader is not.
+   * Returns the volumes from which the leader of {@code group} can attach a blob: those of its
+   * cell, or others of the leader while a follower is not responsive. Empty if the leader is not.
    */
   List<Volume> listLocalVolumes(VolumeIndex index, EpochRecord group) {
     List<Volume> ofCell = index.listCellVolumes(group.fenceSet());
     if (!ofCell.isEmpty() && areResponsive(group.fenceSet())) {
       return ofCell;
     }
-    return areResponsive(List.of(group.leader())) ? index.listNodeVolumes(group.leader()) : List.of();
+    return areResponsive(List.of(group.leader()))
+        ? index.listNodeVolumes(group.leader())
+        : List.of();
   }
 
   /**

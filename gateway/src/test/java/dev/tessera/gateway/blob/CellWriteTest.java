@@ -97,7 +97,9 @@ class CellWriteTest implements RpcClient {
     List<BlobRef> blobs = writeBlobs(BLOB_LENGTH);
 
     for (int index = 30; index < blobs.size(); index += 3) {
-      assertThat(List.of(blobs.get(index), blobs.get(index + 2))).extracting(BlobRef::volumeId).containsExactly(5, 6);
+      assertThat(List.of(blobs.get(index), blobs.get(index + 2)))
+          .extracting(BlobRef::volumeId)
+          .containsExactly(5, 6);
       assertThat(cachingNodeIds.get(blobs.get(index))).containsExactly(1);
     }
   }

@@ -35,7 +35,8 @@ final class LoadHistory {
     return new Load(status.readsPerSecond(), status.writesPerSecond());
   }
 
-  void addReport(GroupStatus status, Load clusterRates) {
+  /** With {@code isDecline}, the report replaces no sample. */
+  void addReport(GroupStatus status, Load clusterRates, boolean isDecline) {
     if (ranges != null && !ranges.equals(status.record().ranges())) {
       discardSamples();
     }
@@ -43,7 +44,7 @@ final class LoadHistory {
     lastShare = getRates(status).divide(clusterRates);
     if (staleReportCount > 0) {
       staleReportCount--;
-    } else if (!moving) {
+    } else if (!moving && (!isDecline || samples.isEmpty())) {
       predictedShare = null;
       if (samples.size() == MAX_SAMPLE_COUNT) {
         samples.removeFirst();

@@ -52,6 +52,20 @@ public final class MovePlanner {
   private static final int RETRY_ROUND_COUNT = 3;
 
   private static final double RATE_SMOOTHING = 0.3;
+
+  /**
+   * A total below this share of the recent peak is a <i>decline</i>, whose reports are ignored. No
+   * group is a bottleneck merely because other clients have stopped, and a move leaves its small
+   * blobs on the source's cell (journal/blob-locality.md).
+   */
+  private static final double DECLINE_SHARE = 0.8;
+
+  /** A group with this many times the mean load of that peak ends a decline. */
+  private static final double MAX_DECLINE_LOAD = 2;
+
+  /** That peak halves in 60 rounds. */
+  private static final double PEAK_DECAY = Math.pow(0.5, 1 / 60.0);
+
   private static final int CELL_NODE_COUNT = 3;
 
   /**
@@ -104,6 +118,7 @@ public final class MovePlanner {
   private final Set<Integer> finishedGroupIds = new HashSet<>();
 
   private Load clusterRates = Load.ZERO;
+  private double peakLeaderCost;
 
   /** About the standard deviation of one report's share, relative to that share. */
   private double noise;
@@ -125,7 +140,9 @@ public final class MovePlanner {
     roundIndex++;
     Load total = statuses.values().stream().map(LoadHistory::getRates).reduce(Load.ZERO, Load::add);
     clusterRates = clusterRates.multiply(1 - RATE_SMOOTHING).add(total.multiply(RATE_SMOOTHING));
-    statuses.forEach((groupId, status) -> getHistory(groupId).addReport(status, total));
+    peakLeaderCost = Math.max(PEAK_DECAY * peakLeaderCost, clusterRates.getLeaderCost());
+    boolean isDecline = isDecline(statuses, total);
+    statuses.forEach((groupId, status) -> getHistory(groupId).addReport(status, total, isDecline));
     measureNoise();
     survey = new Survey(placements, statuses, healthyGroupIds);
     finishedGroupIds.clear();
@@ -170,6 +187,13 @@ public final class MovePlanner {
       retryRounds.put(attempt, roundIndex);
     }
     receivingRounds.put(move.destinationGroupId(), roundIndex + RETRY_ROUND_COUNT);
+  }
+
+  private boolean isDecline(Map<Integer, GroupStatus> statuses, Load total) {
+    double maxCost = MAX_DECLINE_LOAD * peakLeaderCost / statuses.size();
+    return total.getLeaderCost() < DECLINE_SHARE * peakLeaderCost
+        && statuses.values().stream()
+            .allMatch(status -> LoadHistory.getRates(status).getLeaderCost() < maxCost);
   }
 
   /** The median ignores the groups whose load has really shifted. */

@@ -198,6 +198,23 @@ class MovePlannerTest {
   }
 
   @Test
+  void movesNothingForTheLastClientsOfALoadUnlessTheyContinue() {
+    ModeledGroups cluster = new ModeledGroups(8);
+    cluster.storeObjects(Stream.generate(anyUser).limit(5_000));
+    cluster.runWorkload(mainWorkload, 90);
+    // The users below this number send half of the requests.
+    Supplier<ObjectKey> lateKeys = createKeys(0, USER_COUNT / 4);
+    Workload tail = new Workload(MAIN_MIX.multiply(0.5), lateKeys, lateKeys);
+
+    int moveCount = cluster.runWorkload(tail, 8).moveCount();
+    moveCount += cluster.runWorkload(mainWorkload, 30).moveCount();
+
+    assertThat(moveCount).isZero();
+    cluster.runWorkload(tail, 60);
+    assertBalancedWithinOneMinute(cluster, tail);
+  }
+
+  @Test
   void triesAnotherDestinationAfterAFailureAndThenBacksOff() {
     ModeledGroups cluster = new ModeledGroups(2);
     cluster.groups.getFirst().rates = MAIN_MIX;
