@@ -45,6 +45,11 @@ class IdleConnectionTest extends GatewayFixture {
       connection.send(sign("PUT", "/photos/key", "x".repeat(2000)));
     }
     await().until(() -> blobs.holdCount.get() == MAX_ACTIVE_CONNECTIONS);
+    // A whole request keeps its connection, which the last loop of this test uses again.
+    RawConnection rejected = connections.get(MAX_ACTIVE_CONNECTIONS);
+    for (String request : List.of(listing, sign("PUT", "/photos/rejected", "content"), listing)) {
+      assertThat(rejected.send(request).receive().getOutcome()).isEqualTo("503 SlowDown");
+    }
     try (RawConnection complete = connections.get(MAX_CONNECTIONS - 1);
         RawConnection partial = connections.get(MAX_CONNECTIONS - 2)) {
       assertThat(complete.send(listing + listing).receive().getOutcome()).isEqualTo("503 SlowDown");
@@ -60,5 +65,6 @@ class IdleConnectionTest extends GatewayFixture {
       assertThat(connection.send(listing).receive().status()).isEqualTo(200);
       connection.close();
     }
+    assertThat(metadata.objects).hasSize(1);
   }
 }

@@ -40,6 +40,11 @@ public final class RequestHeaders {
     this.offsets = new int[expectedCount * OFFSETS_PER_HEADER];
   }
 
+  /** Returns the length of the array that holds the head. */
+  public int getBufferLength() {
+    return bytes.length;
+  }
+
   public int size() {
     return headerCount;
   }

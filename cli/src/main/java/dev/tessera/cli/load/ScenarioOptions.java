@@ -17,7 +17,7 @@ final class ScenarioOptions {
       converter = ScenarioConverter.class,
       defaultValue = "main",
       description =
-          "main, viral, hot-object, shared-key, photos, bulk-upload, slow-clients, slow-uploads, idle-connections, new-connections, contended-key, busy-listings, partial-prefixes, previews, video-ranges, metadata-copies, slow-downloads, noisy-listings, noisy-downloads, noisy-uploads, noisy-denied-puts, noisy-hot-key, multipart, recursive-list or delete-objects.")
+          "main, viral, hot-object, shared-key, photos, bulk-upload, slow-clients, slow-uploads, idle-connections, new-connections, contended-key, busy-listings, partial-prefixes, previews, video-ranges, metadata-copies, slow-downloads, overload, noisy-listings, noisy-downloads, noisy-uploads, noisy-denied-puts, noisy-hot-key, multipart, recursive-list or delete-objects.")
   Scenario scenario = Scenario.MAIN;
 
   @Option(

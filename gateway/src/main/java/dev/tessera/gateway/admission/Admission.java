@@ -39,6 +39,9 @@ public class Admission {
   /** That of 16 GiB. */
   private static final int MAX_COST = 1 << 20;
 
+  /** The deadline of a write may be running, which allows 5 s. */
+  private static final long MAX_BLOB_WRITE_WAIT_MILLIS = 1_000;
+
   private static final long WINDOW_MILLIS = 100;
   private static final long READ_TARGET_MILLIS = 50;
 
@@ -98,7 +101,10 @@ public class Admission {
   private final UserQueues userQueues;
   private final ResponseQueues responses;
   private final UserUsage usage = new UserUsage();
-  private final ReadCongestion congestion = new ReadCongestion();
+  private final Congestion readCongestion = new Congestion();
+
+  /** Only large uploads count here. A flood of small writes is shed by its prefix instead. */
+  private final Congestion writeCongestion = new Congestion();
 
   /** The requests and blob reads that wait for the cluster, and the responses that are queued. */
   private final UserCosts costsInProgress = new UserCosts();
@@ -161,36 +167,57 @@ public class Admission {
   /** Notes the time from the arrival of a GET, HEAD or LIST to the first byte of its response. */
   public void recordReadLatency(Caller caller, long latencyNanos) {
     if (usage.isShared() && !usage.isHeavy(caller.hashUser())) {
-      congestion.recordLightRead(latencyNanos);
+      readCongestion.recordLightRequest(latencyNanos);
     }
   }
 
   /** Runs {@code read}, which fetches {@code byteCount} bytes of a download, when its user may. */
   public <T> CompletableFuture<T> admitBlobRead(
       Caller caller, int byteCount, Supplier<CompletableFuture<T>> read) {
-    advanceWindow();
+    return admitTransfer(caller.hashUser(), computeCost(byteCount), UserQueues.NO_TIMEOUT, read);
+  }
+
+  /** The same for a {@code write} of a large upload, which always runs. */
+  public <T> CompletableFuture<T> admitBlobWrite(
+      Caller caller, int byteCount, Supplier<CompletableFuture<T>> write) {
     int userHash = caller.hashUser();
     int cost = computeCost(byteCount);
+    return admitTransfer(
+        userHash,
+        cost,
+        MAX_BLOB_WRITE_WAIT_MILLIS,
+        () -> {
+          if (usage.isHeavy(userHash)) {
+            writeCongestion.recordHeavyCall(cost);
+          }
+          return write.get();
+        });
+  }
+
+  private <T> CompletableFuture<T> admitTransfer(
+      int userHash, int cost, long maxWaitMillis, Supplier<CompletableFuture<T>> transfer) {
+    advanceWindow();
     if (!userQueues.mustWait(userHash)) {
-      return startBlobRead(userHash, cost, read);
+      return startTransfer(userHash, cost, transfer);
     }
     CompletableFuture<Boolean> admitted = new CompletableFuture<>();
-    CompletableFuture<T> result = admitted.thenCompose(_ -> startBlobRead(userHash, cost, read));
-    userQueues.addStep(userHash, () -> admitted.complete(true));
+    CompletableFuture<T> result =
+        admitted.thenCompose(_ -> startTransfer(userHash, cost, transfer));
+    userQueues.addStep(userHash, maxWaitMillis, () -> admitted.complete(true));
     return result;
   }
 
-  private <T> CompletableFuture<T> startBlobRead(
-      int userHash, int cost, Supplier<CompletableFuture<T>> read) {
+  private <T> CompletableFuture<T> startTransfer(
+      int userHash, int cost, Supplier<CompletableFuture<T>> transfer) {
     beginCall(userHash, cost);
-    return Futures.startOperation(read).whenComplete((_, _) -> endCall(userHash, cost));
+    return Futures.startOperation(transfer).whenComplete((_, _) -> endCall(userHash, cost));
   }
 
   private void beginCall(int userHash, int cost) {
     costsInProgress.addCost(userHash, cost);
     usage.addCost(userHash, cost);
     if (usage.isHeavy(userHash)) {
-      congestion.recordHeavyCall(cost);
+      readCongestion.recordHeavyCall(cost);
     }
   }
 
@@ -275,9 +302,10 @@ public class Admission {
       limitsByPrefixHash.values().forEach(QueueLimit::startWindow);
       limitsByPrefixHash.values().removeIf(QueueLimit::isIdle);
       saturation.startWindow(nowMillis - windowStartMillis);
-      boolean wereReadsSlow = congestion.finishPeriod(userQueues.isUncontended());
+      boolean wereReadsSlow = readCongestion.finishPeriod(userQueues.isUncontended());
+      boolean wereWritesSlow = writeCongestion.finishPeriod(userQueues.isUncontended());
       usage.advancePeriods((nowMillis - windowStartMillis) / WINDOW_MILLIS);
-      userQueues.startPeriod(usage.isShared(), saturation.wasWindowFull() || wereReadsSlow);
+      userQueues.startPeriod(usage.isShared(), saturation.wasWindowFull() || wereReadsSlow || wereWritesSlow);
       windowStartMillis = nowMillis;
     }
     return nowMillis;
@@ -340,6 +368,9 @@ public class Admission {
       }
       long latencyMillis = scheduler.getMillis() - waitStartMillis;
       scope.users.addCost(userHash, -cost);
+      if (prefixHash != NO_PREFIX && usage.isShared() && !usage.isHeavy(userHash)) {
+        writeCongestion.recordLightRequest(1_000_000 * latencyMillis);
+      }
       endCall(userHash, cost);
       if (prefixLimit == null || prefixLimit.getWaitingCount() <= QueueLimit.MIN_LIMIT) {
         scope.addWaitingRequests(-1);

@@ -13,7 +13,7 @@ import java.util.Queue;
 /**
  * Limits what a heavy user has in progress. The event loop, the connections to the storage nodes
  * and their thread pools all serve in the order of arrival, so one user with hundreds of requests
- * in progress delays all others by that many. Such a user's further requests and blob reads
+ * in progress delays all others by that many. Such a user's further requests, blob reads and blob writes
  * therefore wait here, and it keeps only as many in progress as cause no congestion.
  */
 final class UserQueues {
@@ -22,6 +22,8 @@ final class UserQueues {
 
   /** A request that has waited longer is shed. The connection limit bounds their number. */
   static final long MAX_WAIT_MILLIS = 2_000;
+
+  static final long NO_TIMEOUT = Long.MAX_VALUE / 2;
 
   /** The smallest window, and a blob read that has started when it was almost full. */
   private static final int MAX_UNCONTENDED_COST = 3 * MIN_WINDOW_COST;
@@ -64,8 +66,11 @@ final class UserQueues {
     addWaiter(userHash, new Waiter(request, scheduler.getMillis() + MAX_WAIT_MILLIS));
   }
 
-  /** Adds a step of a request that has started. It is never shed, so its request can finish. */
-  void addStep(int userHash, Runnable step) {
+  /**
+   * Adds a step of a request that has started. It is never shed, and runs regardless of the window
+   * after {@code maxWaitMillis}.
+   */
+  void addStep(int userHash, long maxWaitMillis, Runnable step) {
     Admission.Deferred deferred =
         new Admission.Deferred() {
           @Override
@@ -75,10 +80,10 @@ final class UserQueues {
 
           @Override
           public void shed() {
-            throw new IllegalStateException("A step has no deadline");
+            step.run();
           }
         };
-    addWaiter(userHash, new Waiter(deferred, Long.MAX_VALUE));
+    addWaiter(userHash, new Waiter(deferred, scheduler.getMillis() + maxWaitMillis));
   }
 
   /** Starts the waiters that fit, in a task of their own. Call it when a user's cost has fallen. */
@@ -91,14 +96,14 @@ final class UserQueues {
 
   /** Returns whether no user has had more than the smallest window in progress in this period. */
   boolean isUncontended() {
-    return peakCost <= MAX_UNCONTENDED_COST;
+    return peakCost <= MAX_UNCONTENDED_COST || windowCost == MIN_WINDOW_COST;
   }
 
   /**
    * Adjusts the window after a period.
    *
    * @param isShared whether the loop has several users
-   * @param wasCongested whether the loop had no idle time, or the reads of light users were slow
+   * @param wasCongested whether the loop had no idle time, or the requests of light users were slow
    */
   void startPeriod(boolean isShared, boolean wasCongested) {
     if (!isShared) {

@@ -1,5 +1,6 @@
 package dev.tessera.gateway.transfer;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -43,6 +44,12 @@ public final class ContentWriter implements BlockReader.Upload {
     /** See {@link BlobWriteListener#getKey}. */
     default @Nullable ObjectKey getKey() {
       return null;
+    }
+
+    /** Runs {@code write}, which stores {@code byteCount} bytes of large content, now or later. */
+    default CompletableFuture<BlobRef> admitWrite(
+        int byteCount, Supplier<CompletableFuture<BlobRef>> write) {
+      return write.get();
     }
 
     /** Called once the source is finished. */
@@ -264,7 +271,7 @@ public final class ContentWriter implements BlockReader.Upload {
         } else if (isSmallAndRead()) {
           resources.blobs().startWrite(data, this);
         } else {
-          Futures.onComplete(writeThroughWindow(data), this::onBlobWritten, this::failBlock);
+          Futures.onComplete(listener.admitWrite(data.readableBytes(), () -> writeThroughWindow(data)), this::onBlobWritten, this::failBlock);
         }
       } catch (RuntimeException | Error defect) {
         failBlock(defect);

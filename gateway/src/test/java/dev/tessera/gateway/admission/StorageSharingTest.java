@@ -1,5 +1,7 @@
 package dev.tessera.gateway.admission;
 
+import dev.tessera.protocol.ObjectKey;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /**
- * One user downloads on 256 connections through an idle event loop. Storage is the limit: it serves
- * one slice per millisecond, and all reads in the order of their arrival, in virtual time.
+ * One user downloads or uploads on 256 connections through an idle event loop. Storage is the limit: it serves
+ * one slice per millisecond, and all calls in the order of their arrival, in virtual time.
  */
 class StorageSharingTest {
   private static final int SLICE_BYTES = 896 << 10;
@@ -24,11 +26,13 @@ class StorageSharingTest {
   private long roundTripMillis = 2;
   private long storageIdleMillis;
   private int sliceCount;
+  private boolean isWriting;
+  private long longestAdmissionMillis;
   private long longestQuietMillis;
 
   @Test
   void keepsTheStorageQueueShortAndStorageBusy() {
-    startDownloads();
+    startTransfers();
     runQuietUser(5_000);
     runQuietUser(10_000);
 
@@ -39,7 +43,7 @@ class StorageSharingTest {
 
   @Test
   void recoversWhenTheClusterBecomesSlowerForAnotherReason() {
-    startDownloads();
+    startTransfers();
     runQuietUser(5_000);
     roundTripMillis = 30;
     runQuietUser(10_000);
@@ -50,29 +54,58 @@ class StorageSharingTest {
   }
 
   @Test
+  void keepsTheWritesOfOthersAheadOfLargeUploads() {
+    isWriting = true;
+    startTransfers();
+    runQuietUser(5_000);
+    runQuietUser(10_000);
+
+    assertThat(longestQuietMillis).isLessThanOrEqualTo(10);
+    assertThat(sliceCount).isGreaterThan(9_000);
+  }
+
+  @Test
+  void delaysNoBlobWriteForLongEnoughToMissItsDeadline() {
+    isWriting = true;
+    roundTripMillis = 50;
+    startTransfers();
+    runQuietUser(10_000);
+
+    assertThat(longestAdmissionMillis).isBetween(1L, 1_200L);
+  }
+
+  @Test
   void doesNotLimitAUserThatIsAlone() {
-    startDownloads();
+    startTransfers();
     scheduler.advanceClock(5_000);
 
     assertThat(storageIdleMillis - scheduler.getMillis()).isGreaterThan(CONNECTION_COUNT - 10);
   }
 
-  private void startDownloads() {
+  private void startTransfers() {
     for (int index = 0; index < CONNECTION_COUNT; index++) {
-      downloadSlice();
+      transferSlice();
     }
   }
 
-  private void downloadSlice() {
-    admission
-        .admitBlobRead(heavyUser, SLICE_BYTES, () -> readFromStorage(1))
+  private void transferSlice() {
+    long startMillis = scheduler.getMillis();
+    Supplier<CompletableFuture<Boolean>> transfer =
+        () -> {
+          longestAdmissionMillis =
+              Math.max(longestAdmissionMillis, scheduler.getMillis() - startMillis);
+          return callStorage(1);
+        };
+    (isWriting
+            ? admission.admitBlobWrite(heavyUser, SLICE_BYTES, transfer)
+            : admission.admitBlobRead(heavyUser, SLICE_BYTES, transfer))
         .thenRun(() -> {
           sliceCount++;
-          downloadSlice();
+          transferSlice();
         });
   }
 
-  private CompletableFuture<Boolean> readFromStorage(long serviceMillis) {
+  private CompletableFuture<Boolean> callStorage(long serviceMillis) {
     storageIdleMillis = Math.max(storageIdleMillis, scheduler.getMillis()) + serviceMillis;
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     scheduler.schedule(
@@ -85,12 +118,19 @@ class StorageSharingTest {
     longestQuietMillis = 0;
     for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
       long startMillis = scheduler.getMillis();
-      Permit permit = requireNonNull(admission.admitRead(quietUser, 1));
-      readFromStorage(0)
+      Permit permit =
+          requireNonNull(
+              isWriting
+                  ? admission.admitWrite(quietUser, ObjectKey.of(1, "quiet/photo"), 1)
+                  : admission.admitRead(quietUser, 1));
+      permit.beginWait();
+      callStorage(0)
           .thenRun(() -> {
             permit.release(null);
             long latencyMillis = scheduler.getMillis() - startMillis;
-            admission.recordReadLatency(quietUser, 1_000_000 * latencyMillis);
+            if (!isWriting) {
+admission.recordReadLatency(quietUser, 1_000_000 * latencyMillis);
+}
             longestQuietMillis = Math.max(longestQuietMillis, latencyMillis);
           });
       scheduler.advanceClock(10);

@@ -100,6 +100,31 @@ final class ClientShapes {
     return List.of(new TrafficSpec("writers", pace, settings.retryPolicy(), _ -> key::createWrite));
   }
 
+  /**
+   * The control is a closed loop. The shape opens its connections during its warm-up, at half of the
+   * control's rate.
+   */
+  List<TrafficSpec> createOverload(DataSet dataSet) {
+    Pace main = settings.pace();
+    if (scenario.isControl()) {
+      Pace closedLoop = new Pace(main.threads(), main.connections(), 0);
+      return List.of(scenarios.createTraffic("main", closedLoop, dataSet, settings.workload()));
+    }
+    int connectionCount = scenarios.getConnections(IDLE_CONNECTION_COUNT);
+    double peakRate = session.getLastRate();
+    return List.of(
+        new TrafficSpec(
+            "main",
+            new Pace(
+                main.threads(),
+                connectionCount,
+                2 * peakRate,
+                peakRate / 2,
+                Link.ofMinConnectionCount(connectionCount / main.threads())),
+            new RetryPolicy(1, settings.retryPolicy().attemptTimeout()),
+            random -> new MixSource(dataSet, settings.workload(), random)));
+  }
+
   List<TrafficSpec> createSlowDownloads() {
     double rate = requireNonNullElse(scenario.readRate(), SLOW_DOWNLOAD_RATE);
     return List.of(

@@ -38,6 +38,8 @@ public enum Scenario {
   METADATA_COPIES,
   /** Downloads of photos at 1 MiB/s. */
   SLOW_DOWNLOADS,
+  /** The main traffic at twice the rate of a closed loop, without retries. */
+  OVERLOAD,
   /** One user lists a large prefix without a pause. */
   NOISY_LISTINGS,
   /** One user downloads photos without a pause. */

@@ -88,6 +88,7 @@ public final class Scenarios {
               case SLOW_UPLOADS -> shapes.createSlowUploads();
               case IDLE_CONNECTIONS -> shapes.createIdleConnections();
               case NEW_CONNECTIONS -> shapes.createNewConnections();
+              case OVERLOAD -> shapes.createOverload(openMainDataSet());
               case CONTENDED_KEY -> shapes.createContendedKey();
               case SLOW_DOWNLOADS -> shapes.createSlowDownloads();
               case BUSY_LISTINGS -> content.createBusyListings();
@@ -104,7 +105,7 @@ public final class Scenarios {
               case MAIN, MULTIPART, RECURSIVE_LIST, DELETE_OBJECTS -> List.of();
             });
     if (traffic.isEmpty()
-        || (scenario.includesMainTraffic() && scenario.kind() != Scenario.SHARED_KEY)) {
+        || (scenario.includesMainTraffic() && scenario.kind() != Scenario.SHARED_KEY && scenario.kind() != Scenario.OVERLOAD)) {
       traffic.addFirst(
           createTraffic("main", settings.pace(), openMainDataSet(), settings.workload()));
     }

@@ -287,6 +287,11 @@ public final class Session {
     return dataSet;
   }
 
+  /** Returns the successful requests per second of the latest phase. */
+  double getLastRate() {
+    return phases.getLast().requestsPerSecond();
+  }
+
   int getMinSessionCount() {
     return minSessionCount;
   }

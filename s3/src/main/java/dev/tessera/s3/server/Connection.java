@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ChannelInboundHandlerAdapter implements RequestDecoder.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
 
+  /** A connection without an active permit keeps no longer head until its rejection is due. */
+  private static final int MAX_WAITING_HEAD_BYTES = 4 << 10;
+
   /** After an early response, a body up to this size is discarded to keep the connection. */
   private static final long MAX_DISCARDED_BYTES = 1 << 20;
 
@@ -122,14 +125,38 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
       return;
     }
     // Without a permit to keep input, only a complete head can get a response.
+    boolean isFirstInput = exchange == null && !overLimit && slot.isIdle();
     overLimit = true;
-    if (exchange == null && isConnected()) {
-      decoder.decodeNext();
+    Exchange rejected = exchange == null && isConnected() ? decodeRejectedRequest() : null;
+    if (rejected != null && isFirstInput && canOutlastRejection(rejected)) {
+      // A new connection would cost a TLS handshake, which is many times the cost of a request.
+      overLimit = false;
+      rejected.getBody().abortReads(DISCONNECTED);
+      loop.scheduleRejection(() -> rejectOverLimit(rejected));
+      return;
     }
     decoder.discardInput();
-    if (exchange == null) {
+    if (rejected != null) {
+      rejectOverLimit(rejected);
+    } else if (exchange == null) {
       channel.close();
     }
+  }
+
+  /** Decodes as much of one request as has arrived. Returns null unless its head is valid. */
+  private @Nullable Exchange decodeRejectedRequest() {
+    boolean hasProgressed = decoder.decodeNext();
+    while (hasProgressed && exchange != null && !exchange.getBody().isReceived()) {
+      hasProgressed = decoder.decodeNext();
+    }
+    return exchange == null || exchange.responseStarted ? null : exchange;
+  }
+
+  /** Returns whether the connection holds as little as an idle one while {@code rejected} waits. */
+  private boolean canOutlastRejection(Exchange rejected) {
+    return rejected.getBody().isReceived()
+        && !decoder.hasInput()
+        && rejected.getRequest().headers().getBufferLength() <= MAX_WAITING_HEAD_BYTES;
   }
 
   @Override
@@ -455,10 +482,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   @Override
   public void onHead(RequestHead head, long bodyLength) {
     Exchange started = startExchange(head, bodyLength);
-    if (!overLimit) {
+    if (slot == null) {
+      rejectOverLimit(started);
+    } else if (!overLimit) {
       loop.handler.handleRequest(started);
-      return;
     }
+  }
+
+  private static void rejectOverLimit(Exchange started) {
+    RequestHead head = started.getRequest();
     // SlowDown promises that a write did not apply, but another attempt of an SDK call may have.
     boolean isSdkWrite = head.mayWrite() && SdkHeaders.findInvocationId(head.headers()) != null;
     rejectRequest(

@@ -132,6 +132,11 @@ final class ConnectionSlot {
     bytesSinceProgress = 0;
   }
 
+  /** Returns whether an authenticated request has ended, and no other has started. */
+  boolean isIdle() {
+    return state == State.IDLE;
+  }
+
   boolean isEvicted() {
     return state == State.EVICTED;
   }

@@ -1,5 +1,8 @@
 package dev.tessera.gateway.operation.request;
 
+import dev.tessera.protocol.blob.BlobRef;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.gateway.operation.retry.CallTarget;
@@ -52,6 +55,12 @@ public abstract class UploadOperation extends WriteOperation implements ContentW
   @Override
   public final Map<String, String> getTrailers() {
     return request.exchange.getBody().getTrailers();
+  }
+
+  @Override
+  public final CompletableFuture<BlobRef> admitWrite(
+      int byteCount, Supplier<CompletableFuture<BlobRef>> write) {
+    return store.admission().admitBlobWrite(request, byteCount, write);
   }
 
   @Override

@@ -1,14 +1,14 @@
 package dev.tessera.gateway.admission;
 
 /**
- * Decides, from one period to the next, whether heavy users delay the reads of the others. That
+ * Decides, from one period to the next, whether heavy users delay one kind of requests of the others. That
  * covers every queue behind the gateway, such as those of the storage nodes and their connections.
  *
  * <p>The baseline is the others' latency in the periods in which no user had much in progress. A
  * cluster that is slow for another reason brings the heavy users down to that level, which raises
  * the baseline, so they are never throttled for good.
  */
-final class ReadCongestion {
+final class Congestion {
   /** The mean latency may exceed twice the baseline by this much, beside costly requests. */
   private static final long COSTLY_TOLERANCE_NANOS = 1_000_000;
 
@@ -17,7 +17,7 @@ final class ReadCongestion {
 
   private static final int MIN_COSTLY_MEAN_COST = 4;
 
-  /** One read that waits for a failover must not decide a period. */
+  /** One request that waits for a failover must not decide a period. */
   private static final long MAX_SAMPLE_NANOS = 100_000_000;
 
   /** The weight of a period in the baseline, as a divisor. */
@@ -27,13 +27,13 @@ final class ReadCongestion {
 
   // These describe the current period.
   private long latencySumNanos;
-  private long readCount;
+  private long requestCount;
   private long heavyCost;
   private long heavyCount;
 
-  void recordLightRead(long latencyNanos) {
+  void recordLightRequest(long latencyNanos) {
     latencySumNanos += Math.min(latencyNanos, MAX_SAMPLE_NANOS);
-    readCount++;
+    requestCount++;
   }
 
   void recordHeavyCall(int cost) {
@@ -47,8 +47,8 @@ final class ReadCongestion {
    * @param wasUncontended whether no user had more than the smallest window in progress
    */
   boolean finishPeriod(boolean wasUncontended) {
-    long meanNanos = readCount == 0 ? 0 : latencySumNanos / readCount;
-    if (readCount > 0 && wasUncontended) {
+    long meanNanos = requestCount == 0 ? 0 : latencySumNanos / requestCount;
+    if (requestCount > 0 && wasUncontended) {
       baselineNanos += (meanNanos - baselineNanos) / SMOOTHING_DIVISOR;
     }
     long toleranceNanos =
@@ -57,7 +57,7 @@ final class ReadCongestion {
             : CHEAP_TOLERANCE_NANOS;
     boolean isCongested = heavyCount > 0 && meanNanos > 2 * baselineNanos + toleranceNanos;
     latencySumNanos = 0;
-    readCount = 0;
+    requestCount = 0;
     heavyCost = 0;
     heavyCount = 0;
     return isCongested;
