@@ -305,7 +305,8 @@ public class Admission {
       boolean wereReadsSlow = readCongestion.finishPeriod(userQueues.isUncontended());
       boolean wereWritesSlow = writeCongestion.finishPeriod(userQueues.isUncontended());
       usage.advancePeriods((nowMillis - windowStartMillis) / WINDOW_MILLIS);
-      userQueues.startPeriod(usage.isShared(), saturation.wasWindowFull() || wereReadsSlow || wereWritesSlow);
+      userQueues.startPeriod(
+          usage.isShared(), saturation.wasWindowFull() || wereReadsSlow || wereWritesSlow);
       windowStartMillis = nowMillis;
     }
     return nowMillis;

@@ -1,8 +1,9 @@
 package dev.tessera.gateway.admission;
 
 /**
- * Decides, from one period to the next, whether heavy users delay one kind of requests of the others. That
- * covers every queue behind the gateway, such as those of the storage nodes and their connections.
+ * Decides, from one period to the next, whether heavy users delay one kind of requests of the
+ * others. That covers every queue behind the gateway, such as those of the storage nodes and their
+ * connections.
  *
  * <p>The baseline is the others' latency in the periods in which no user had much in progress. A
  * cluster that is slow for another reason brings the heavy users down to that level, which raises

@@ -13,8 +13,8 @@ import java.util.Queue;
 /**
  * Limits what a heavy user has in progress. The event loop, the connections to the storage nodes
  * and their thread pools all serve in the order of arrival, so one user with hundreds of requests
- * in progress delays all others by that many. Such a user's further requests, blob reads and blob writes
- * therefore wait here, and it keeps only as many in progress as cause no congestion.
+ * in progress delays all others by that many. Such a user's further requests, blob reads and blob
+ * writes therefore wait here, and it keeps only as many in progress as cause no congestion.
  */
 final class UserQueues {
   /** A smaller window would leave too few requests for a batch. */

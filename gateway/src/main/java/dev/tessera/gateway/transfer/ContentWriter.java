@@ -1,6 +1,5 @@
 package dev.tessera.gateway.transfer;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -271,7 +271,10 @@ public final class ContentWriter implements BlockReader.Upload {
         } else if (isSmallAndRead()) {
           resources.blobs().startWrite(data, this);
         } else {
-          Futures.onComplete(listener.admitWrite(data.readableBytes(), () -> writeThroughWindow(data)), this::onBlobWritten, this::failBlock);
+          Futures.onComplete(
+              listener.admitWrite(data.readableBytes(), () -> writeThroughWindow(data)),
+              this::onBlobWritten,
+              this::failBlock);
         }
       } catch (RuntimeException | Error defect) {
         failBlock(defect);

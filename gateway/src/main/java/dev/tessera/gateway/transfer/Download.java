@@ -36,6 +36,15 @@ public final class Download implements ResponseStream {
 
   private static final int MAX_PREFETCHED_BYTES = 3 * SLICE_BYTES;
 
+  /**
+   * A player requests the rest of a video, and closes the connection when it seeks or has enough.
+   * So such a download starts with this much, and reads ahead only as much as it has sent.
+   */
+  private static final int FIRST_PLAYBACK_BYTES = 256 << 10;
+
+  /** The shorter reads add little to the cost of a download of this length. */
+  private static final long MIN_PLAYBACK_LENGTH = 16 << 20;
+
   /** Limits the reads of an object that was stored in short blobs. */
   private static final int MAX_PREFETCHED_SLICES = 16;
 
@@ -66,6 +75,11 @@ public final class Download implements ResponseStream {
 
   /** The bytes of {@link #prefetches} that the connection has not taken. */
   private int prefetchedBytes;
+
+  /** The limit of {@link #prefetchedBytes}. */
+  private int readAheadBytes = MAX_PREFETCHED_BYTES;
+
+  private long takenBytes;
 
   private @Nullable Reservation sendingReservation;
   private @Nullable Future<?> rateCheck;
@@ -108,9 +122,17 @@ public final class Download implements ResponseStream {
     this.releaseBlobs = reader.retainBlobs();
   }
 
-  /** Reads the first bytes of {@code range}. Throws if no memory is free for its references. */
+  /**
+   * Reads the first bytes of {@code range}. Throws if no memory is free for its references.
+   *
+   * @param isOpenEnded whether the client has requested a range without an end
+   */
   public static void start(
-      TransferResources resources, Content content, ByteRange range, Listener listener) {
+      TransferResources resources,
+      Content content,
+      ByteRange range,
+      boolean isOpenEnded,
+      Listener listener) {
     ContentReader reader = new ContentReader(resources.blobs(), content, range);
     Slice first = reader.takeNextSlice(MAX_UNRESERVED_BYTES);
     if (reader.isFinished()) {
@@ -119,6 +141,9 @@ public final class Download implements ResponseStream {
     }
     reader.rewindBytes(first.length());
     Download download = new Download(resources, reader, listener);
+    if (range.length() >= MIN_PLAYBACK_LENGTH || (isOpenEnded && range.length() > SLICE_BYTES)) {
+      download.readAheadBytes = FIRST_PLAYBACK_BYTES;
+    }
     download
         .readNext()
         .whenComplete((data, failure) -> {
@@ -160,12 +185,14 @@ public final class Download implements ResponseStream {
   }
 
   private void prefetchSlices() {
+    int sliceBytes = Math.min(SLICE_BYTES, readAheadBytes);
     while (!slow
         && !reader.isFinished()
         && prefetches.size() < MAX_PREFETCHED_SLICES
         && prefetchedBytes
-            <= (isMemoryLow() ? SLICE_BYTES / 2 : MAX_PREFETCHED_BYTES - SLICE_BYTES)) {
-      if (!tryPrefetchReserved(SLICE_BYTES)) {
+            <= Math.min(
+                isMemoryLow() ? SLICE_BYTES / 2 : readAheadBytes, readAheadBytes - sliceBytes)) {
+      if (!tryPrefetchReserved(sliceBytes)) {
         break;
       }
     }
@@ -222,6 +249,8 @@ public final class Download implements ResponseStream {
     }
     prefetchedBytes -= buffer.readableBytes();
     sampleBytes += buffer.readableBytes();
+    takenBytes += buffer.readableBytes();
+    readAheadBytes = Math.clamp(takenBytes, readAheadBytes, MAX_PREFETCHED_BYTES);
     sendStartMillis = resources.getMillis();
     if (rateCheck == null && !prefetches.isEmpty()) {
       scheduleRateCheck();

@@ -1,18 +1,19 @@
 package dev.tessera.gateway.admission;
 
-import dev.tessera.protocol.ObjectKey;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.rpc.VirtualScheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /**
- * One user downloads or uploads on 256 connections through an idle event loop. Storage is the limit: it serves
- * one slice per millisecond, and all calls in the order of their arrival, in virtual time.
+ * One user downloads or uploads on 256 connections through an idle event loop. Storage is the
+ * limit: it serves one slice per millisecond, and all calls in the order of their arrival, in
+ * virtual time.
  */
 class StorageSharingTest {
   private static final int SLICE_BYTES = 896 << 10;
@@ -129,8 +130,8 @@ class StorageSharingTest {
             permit.release(null);
             long latencyMillis = scheduler.getMillis() - startMillis;
             if (!isWriting) {
-admission.recordReadLatency(quietUser, 1_000_000 * latencyMillis);
-}
+              admission.recordReadLatency(quietUser, 1_000_000 * latencyMillis);
+            }
             longestQuietMillis = Math.max(longestQuietMillis, latencyMillis);
           });
       scheduler.advanceClock(10);

@@ -101,8 +101,8 @@ final class ClientShapes {
   }
 
   /**
-   * The control is a closed loop. The shape opens its connections during its warm-up, at half of the
-   * control's rate.
+   * The control is a closed loop. The shape opens its connections during its warm-up, at half of
+   * the control's rate.
    */
   List<TrafficSpec> createOverload(DataSet dataSet) {
     Pace main = settings.pace();

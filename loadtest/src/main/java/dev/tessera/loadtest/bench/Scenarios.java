@@ -105,7 +105,9 @@ public final class Scenarios {
               case MAIN, MULTIPART, RECURSIVE_LIST, DELETE_OBJECTS -> List.of();
             });
     if (traffic.isEmpty()
-        || (scenario.includesMainTraffic() && scenario.kind() != Scenario.SHARED_KEY && scenario.kind() != Scenario.OVERLOAD)) {
+        || (scenario.includesMainTraffic()
+            && scenario.kind() != Scenario.SHARED_KEY
+            && scenario.kind() != Scenario.OVERLOAD)) {
       traffic.addFirst(
           createTraffic("main", settings.pace(), openMainDataSet(), settings.workload()));
     }

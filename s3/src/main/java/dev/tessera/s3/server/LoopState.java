@@ -14,7 +14,9 @@ import java.util.function.LongSupplier;
 final class LoopState {
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
-  /** A rejection takes about 12 us, so those of an overloaded loop take about a tenth of its time. */
+  /**
+   * A rejection takes about 12 us, so those of an overloaded loop take about a tenth of its time.
+   */
   private static final long REJECTION_INTERVAL_NANOS = 125_000;
 
   private static final long MAX_REJECTION_DELAY_NANOS = 1_000_000_000;
@@ -50,9 +52,9 @@ final class LoopState {
   }
 
   /**
-   * Runs {@code rejection} at once, unless the loop rejects thousands of requests a second. A client
-   * that does not back off sends its next request when it is rejected, and answering those at once
-   * would leave no time for the others.
+   * Runs {@code rejection} at once, unless the loop rejects thousands of requests a second. A
+   * client that does not back off sends its next request when it is rejected, and answering those
+   * at once would leave no time for the others.
    */
   void scheduleRejection(Runnable rejection) {
     long nowNanos = System.nanoTime();

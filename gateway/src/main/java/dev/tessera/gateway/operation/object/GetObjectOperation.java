@@ -157,6 +157,7 @@ public final class GetObjectOperation extends ReadOperation
           store.transfers(),
           object.content(),
           partial != null ? partial : new ByteRange(0, object.summary().size()),
+          range != null && range.endsWith("-"),
           this);
     }
   }

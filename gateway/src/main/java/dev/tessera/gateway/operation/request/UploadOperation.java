@@ -1,8 +1,5 @@
 package dev.tessera.gateway.operation.request;
 
-import dev.tessera.protocol.blob.BlobRef;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.gateway.operation.retry.CallTarget;
@@ -10,11 +7,14 @@ import dev.tessera.gateway.trace.Stage;
 import dev.tessera.gateway.transfer.ContentWriter;
 import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.s3.payload.ByteSource;
 import dev.tessera.s3.payload.PayloadDigests;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A write that stores content, and then commits a mutation that refers to it. */
