@@ -40,7 +40,7 @@ class CachePoolIT {
           .atMost(Duration.ofMinutes(1))
           .until(() ->
               LocalCluster.readMetric(
-                      front, "tessera_pool_bypassed_tasks_total{reason=\"unavailable\"}")
+                      front, "tessera_pool_bypassed_tasks_total{reason=\"overdue\"}")
                   > 0);
       LocalCluster.sendSignal("CONT", owner);
       awaitForwardedTasks(front);

@@ -2,6 +2,7 @@ package dev.tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteSource;
@@ -40,6 +41,7 @@ class FleetPacketTest {
   private static final int KEYS_PER_GROUP = 48;
 
   private int blobNodeCount;
+  private boolean pausesGateway;
   private int witnessCallCount;
   private int blobReadCallCount;
   private int blobWriteCallCount;
@@ -87,6 +89,15 @@ class FleetPacketTest {
     assertThat(counts.maxFanIn()).isEqualTo(maxFanIn);
   }
 
+  @Test
+  void twoSubstitutesServeTheCellOfAPausedOwner() {
+    pausesGateway = true;
+
+    Counts counts = countPackets(32, /* poolSize= */ 8, /* requestsPerMillisecond= */ 15);
+
+    assertThat(counts.maxFanIn()).isBetween(4L, 5L);
+  }
+
   private Counts countPackets(int gatewayCount, int poolSize, int requestsPerMillisecond) {
     simulator.disableLateTasks();
     network.setPacketCounter(packets);
@@ -99,6 +110,10 @@ class FleetPacketTest {
         new FixedBatchPolicy(DELAY_MILLIS * 1_000_000L, /* areCallsCheap= */ false));
     simulator.runFor(8_000);
     List<CompletableFuture<?>> results = new ArrayList<>();
+    if (pausesGateway) {
+      cluster.getGateways().getFirst().getProcess().pause();
+      sendRequests(100, /* requestsPerMillisecond= */ 2, results);
+    }
     sendRequests(50, requestsPerMillisecond, results);
     int warmUpCount = results.size();
     witnessCallCount = 0;
@@ -144,7 +159,7 @@ class FleetPacketTest {
       int durationMillis, int requestsPerMillisecond, List<CompletableFuture<?>> results) {
     for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis++) {
       for (GatewayNode gateway : cluster.getGateways()) {
-        for (int count = 0; count < requestsPerMillisecond; count++) {
+        for (int count = 0; count < requestsPerMillisecond && gateway.getProcess().isRunning(); count++) {
           results.add(gateway.sendRequest(client -> startOperation(gateway, client)));
         }
       }

@@ -45,20 +45,33 @@ final class OwnerSelector {
       levels = new long[channels.size()];
     }
     drainedLevel += MAX_SHARE_FACTOR;
-    int ownerIndex = layout.findOwnerIndex(groupId, key);
-    if (ownerIndex == PoolLayout.NO_OWNER) {
+    int index = layout.findOwnerIndex(groupId, key);
+    if (!canServe(index)) {
+      index = layout.findSubstituteIndex(index, key);
+      boolean hasSubstitute = canServe(index);
+      countBypass(hasSubstitute ? BypassReason.SUBSTITUTED : BypassReason.UNAVAILABLE);
+      if (!hasSubstitute) {
+        return null;
+      }
+    }
+    if (layout.isSelf(index)) {
       return null;
     }
-    OwnerChannel channel = channels.get(ownerIndex);
-    long level = Math.max(levels[ownerIndex], drainedLevel) + levels.length;
-    if (!channel.isUsable()) {
-      queues.context.metrics().countBypass(BypassReason.UNAVAILABLE);
-      return null;
-    } else if (level - drainedLevel > (long) MAX_BURST_TASK_COUNT * levels.length) {
-      queues.context.metrics().countBypass(BypassReason.HOT);
+    long level = Math.max(levels[index], drainedLevel) + levels.length;
+    if (level - drainedLevel > (long) MAX_BURST_TASK_COUNT * levels.length) {
+      countBypass(BypassReason.HOT);
       return null;
     }
-    levels[ownerIndex] = level;
-    return channel;
+    levels[index] = level;
+    return channels.get(index);
+  }
+
+  private boolean canServe(int memberIndex) {
+    return layout.isSelf(memberIndex)
+        || (layout.isLive(memberIndex) && channels.get(memberIndex).isUsable());
+  }
+
+  private void countBypass(BypassReason reason) {
+    queues.context.metrics().countBypass(reason);
   }
 }

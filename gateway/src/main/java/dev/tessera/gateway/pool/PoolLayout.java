@@ -22,10 +22,10 @@ import java.util.Map;
  * prefixes by their hashes. A dead gateway keeps its share, so that no other share changes.
  */
 final class PoolLayout {
-  /** The result of {@link #findOwnerIndex} if the gateway serves the key itself. */
-  static final int NO_OWNER = -1;
+  static final PoolLayout NONE = new PoolLayout(List.of(), /* selfIndex= */ -1, List.of());
 
-  static final PoolLayout NONE = new PoolLayout(List.of(), NO_OWNER, List.of());
+  /** Each takes half of an avoided owner's share, on top of its own. */
+  private static final int SUBSTITUTE_COUNT = 2;
 
   private static final int HASH_BITS = Integer.SIZE - 1;
 
@@ -101,14 +101,30 @@ final class PoolLayout {
     return members.stream().anyMatch(member -> member.ref().equals(node));
   }
 
-  /** Returns the index of the other, live member that owns {@code key} of {@code groupId}. */
+  boolean isSelf(int memberIndex) {
+    return memberIndex == selfIndex;
+  }
+
+  /** Returns whether the coordinator has recently heard from the member. */
+  boolean isLive(int memberIndex) {
+    return members.get(memberIndex).live();
+  }
+
+  /** Returns the index of the member that owns {@code key} of {@code groupId}. */
   int findOwnerIndex(int groupId, ObjectKey key) {
     Integer groupIndex = indexesByGroupId.get(groupId);
     if (groupIndex == null) {
-      return NO_OWNER;
+      return selfIndex;
     }
     long position = (long) groupIndex << HASH_BITS | KeyHashes.hashParent(key);
-    int ownerIndex = (int) ((position * members.size() / indexesByGroupId.size()) >> HASH_BITS);
-    return ownerIndex == selfIndex || !members.get(ownerIndex).live() ? NO_OWNER : ownerIndex;
+    return (int) ((position * members.size() / indexesByGroupId.size()) >> HASH_BITS);
+  }
+
+  /**
+   * Returns the member that serves {@code key} while its owner is avoided. All members select the
+   * same one, so the key's storage nodes get one more caller and not a whole pool.
+   */
+  int findSubstituteIndex(int ownerIndex, ObjectKey key) {
+    return (ownerIndex + 1 + KeyHashes.hashParent(key) % SUBSTITUTE_COUNT) % members.size();
   }
 }

@@ -5,6 +5,9 @@ import java.util.function.Supplier;
 
 /** Follows the cluster map with the pool of one gateway. Thread-safe. */
 public final class PoolMembership {
+  /** See {@link #countPeers}. The property is for experiments. */
+  private static final int PEER_PERCENT = Integer.getInteger("tessera.pool.peerPercent", 50);
+
   private record Snapshot(long mapVersion, PoolLayout layout) {}
 
   private final Supplier<ClusterMap> clusterMap;
@@ -25,14 +28,18 @@ public final class PoolMembership {
   }
 
   /**
-   * Returns the connections that a busy gateway uses in each flush: one to and one from each other
-   * member, and its share of the cluster's {@code clusterPeerCount} replicas and witnesses.
+   * Returns the number of peers from which the batch delay is derived. A member has a connection to
+   * and from each other member, and to its share of the cluster's {@code clusterPeerCount} replicas
+   * and witnesses. A forwarded task waits for about twice as many flushes as a direct one, so only
+   * a part of them counts.
    */
   public int countPeers(int clusterPeerCount) {
     int memberCount = countMembers();
-    return memberCount == 0
-        ? clusterPeerCount
-        : 2 * (memberCount - 1) + Math.ceilDiv(clusterPeerCount, memberCount);
+    if (memberCount == 0) {
+      return clusterPeerCount;
+    }
+    int connectionCount = 2 * (memberCount - 1) + Math.ceilDiv(clusterPeerCount, memberCount);
+    return Math.ceilDiv(connectionCount * PEER_PERCENT, 100);
   }
 
   PoolLayout getLayout() {

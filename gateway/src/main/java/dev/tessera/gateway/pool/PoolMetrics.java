@@ -10,9 +10,11 @@ import java.util.Objects;
 
 /** Counts what became of the tasks that have another owner. Thread-safe. */
 final class PoolMetrics {
-  /** Why a gateway has run such a task itself. */
+  /** Why such a task has not stayed with its owner. All but the first then run directly. */
   enum BypassReason {
-    /** The owner was slow or suspected when the task started. */
+    /** The owner was dead, slow or suspected when the task started, and its substitute was not. */
+    SUBSTITUTED,
+    /** Both were. */
     UNAVAILABLE,
     /** The owner had more than its share of this gateway's tasks. */
     HOT,

@@ -32,7 +32,7 @@ class PoolLayoutTest {
       PoolLayout layout = PoolLayout.create(map, gateway.ref().address(), 8);
       for (int groupId = 1; groupId <= GROUP_COUNT; groupId++) {
         for (int prefix = 0; prefix < 20; prefix++) {
-          String owner = findOwner(layout, gateway, groupId, prefix);
+          String owner = findOwner(layout, groupId, prefix);
           assertThat(owner).startsWith(gateway.zone());
           ownersByCell.computeIfAbsent(groupId % CELL_COUNT, _ -> new HashSet<>()).add(owner);
         }
@@ -51,7 +51,7 @@ class PoolLayoutTest {
     Map<String, Integer> prefixCounts = new HashMap<>();
     for (int groupId = 1; groupId <= GROUP_COUNT; groupId++) {
       for (int prefix = 0; prefix < PREFIX_COUNT; prefix++) {
-        prefixCounts.merge(findOwner(layout, self, groupId, prefix), 1, Integer::sum);
+        prefixCounts.merge(findOwner(layout, groupId, prefix), 1, Integer::sum);
       }
     }
 
@@ -72,12 +72,13 @@ class PoolLayoutTest {
     gateways.add(createGateway(99, "zone0", address));
     PoolLayout restarted = PoolLayout.create(createMap(gateways), self.ref().address(), 8);
 
+    assertThat(dead.isLive(3)).isFalse();
+    assertThat(restarted.isLive(3)).isTrue();
     assertThat(restarted.getMember(3).id()).isEqualTo(99);
     for (int groupId = 1; groupId <= GROUP_COUNT; groupId++) {
-      String owner = findOwner(before, self, groupId, 0);
-      assertThat(findOwner(dead, self, groupId, 0))
-          .isEqualTo(owner.equals(address) ? self.ref().address() : owner);
-      assertThat(findOwner(restarted, self, groupId, 0)).isEqualTo(owner);
+      String owner = findOwner(before, groupId, 0);
+      assertThat(findOwner(dead, groupId, 0)).isEqualTo(owner);
+      assertThat(findOwner(restarted, groupId, 0)).isEqualTo(owner);
     }
   }
 
@@ -94,9 +95,8 @@ class PoolLayoutTest {
     assertThat(PoolLayout.create(map, "unregistered:1", 8).getMemberCount()).isZero();
   }
 
-  private static String findOwner(PoolLayout layout, NodeInfo self, int groupId, int prefix) {
-    int index = layout.findOwnerIndex(groupId, ObjectKey.of(1, "u/" + prefix + "/key"));
-    return (index == PoolLayout.NO_OWNER ? self.ref() : layout.getMember(index)).address();
+  private static String findOwner(PoolLayout layout, int groupId, int prefix) {
+    return layout.getMember(layout.findOwnerIndex(groupId, ObjectKey.of(1, "u/" + prefix + "/key"))).address();
   }
 
   static List<NodeInfo> createGateways(int gatewayCount, int zoneCount) {
