@@ -2,7 +2,6 @@ package dev.tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteSource;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -159,7 +159,9 @@ class FleetPacketTest {
       int durationMillis, int requestsPerMillisecond, List<CompletableFuture<?>> results) {
     for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis++) {
       for (GatewayNode gateway : cluster.getGateways()) {
-        for (int count = 0; count < requestsPerMillisecond && gateway.getProcess().isRunning(); count++) {
+        for (int count = 0;
+            count < requestsPerMillisecond && gateway.getProcess().isRunning();
+            count++) {
           results.add(gateway.sendRequest(client -> startOperation(gateway, client)));
         }
       }

@@ -82,7 +82,8 @@ class PoolExchangeTest implements RpcClient {
 
     assertThat(pendingCount).isZero();
     assertThat(declinedCount).isPositive();
-    assertThat(selector.selectChannel(1, KEY).getOwner()).isIn(MAP.nodes().get(2).ref(), MAP.nodes().get(3).ref());
+    assertThat(selector.selectChannel(1, KEY).getOwner())
+        .isIn(MAP.nodes().get(2).ref(), MAP.nodes().get(3).ref());
     scheduler.advanceClock(3_000);
     assertThat(selector.selectChannel(1, KEY).getOwner().address()).isEqualTo(OWNER);
   }

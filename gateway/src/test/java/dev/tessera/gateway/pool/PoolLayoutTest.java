@@ -96,7 +96,9 @@ class PoolLayoutTest {
   }
 
   private static String findOwner(PoolLayout layout, int groupId, int prefix) {
-    return layout.getMember(layout.findOwnerIndex(groupId, ObjectKey.of(1, "u/" + prefix + "/key"))).address();
+    return layout
+        .getMember(layout.findOwnerIndex(groupId, ObjectKey.of(1, "u/" + prefix + "/key")))
+        .address();
   }
 
   static List<NodeInfo> createGateways(int gatewayCount, int zoneCount) {

@@ -278,7 +278,8 @@ class PooledClientsTest {
         case MetadataRpc.ConfirmRequest confirmation ->
             new MetadataRpc.ConfirmResponse(
                 Collections.nCopies(confirmation.epochs().size(), MetadataRpc.EpochStatus.OPEN));
-        case MetadataRpc.ReadRequest _ -> new MetadataRpc.ReadResponse(version, List.of(stored), true);
+        case MetadataRpc.ReadRequest _ ->
+            new MetadataRpc.ReadResponse(version, List.of(stored), true);
         case BlobRpc.WriteBlobs _ ->
             new BlobRpc.WriteResult(BlobRpc.WriteStatus.STORED, storageGeneration);
         case BlobRpc.RetainBlobs _ -> Empty.INSTANCE;
