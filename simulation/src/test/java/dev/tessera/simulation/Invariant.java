@@ -44,6 +44,12 @@ public enum Invariant {
   BUCKET_SETTINGS,
   /** The audit invalidates the caches after the corruption of a table, and only then. */
   ACCURATE_AUDIT,
+  /** A device that has applied all pages has a current listing, and learns of a write in time. */
+  TENANT_CHANGES,
+  /** A usage is that of a current state of the model. */
+  TENANT_USAGE,
+  /** No batch grows a counted tenant beyond its quota. */
+  TENANT_QUOTA,
   /** After the faults end, requests succeed, changes finish and garbage is deleted. */
   LIVENESS,
   /** Production code throws no unexpected exception. */

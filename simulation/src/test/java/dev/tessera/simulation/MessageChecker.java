@@ -55,8 +55,10 @@ final class MessageChecker implements SimulatedNetwork.Observer, SimulatedGroup.
       };
     }
     // READ_MARKERS validates a read only together with a majority of confirmations.
+    // WATCH_MARKERS validates none: it only starts a read.
     if (request instanceof WitnessRpc.ValidateRequest validation
         && method.id() != WitnessRpc.READ_MARKERS.id()
+        && method.id() != WitnessRpc.WATCH_MARKERS.id()
         && isOldEpoch(validation.groupId(), validation.epoch())) {
       return response -> checkOldEpochValidation(server, validation, response);
     }

@@ -107,6 +107,17 @@ public enum Scenario {
   CALL_PERIODS(ROTATE_CALLS, ROTATE_CALLS, CRASH_LEADER),
   /** Writes wait in gateways whose clocks keep running, while leaders and owners change. */
   DELAYED_WRITES(DELAY_WRITES, DELAY_WRITES, MOVE_RANGE, TRANSFER_LEADERSHIP),
+  /** See {@link TenantClients}. */
+  TENANTS(
+      MOVE_RANGE,
+      MOVE_RANGE,
+      MOVE_RANGE_AND_BACK,
+      CRASH_LEADER,
+      DEPOSE_LEADER,
+      RESTART_WITNESS,
+      REFILL_FROM_LAGGING_FOLLOWER,
+      REFILL_AHEAD_OF_LEADER,
+      PAUSE_NODE),
   /** The gateways form a cache pool, whose owners are paused, dead or in an old epoch. */
   POOLED_READS(
       PAUSE_GATEWAY,
@@ -148,6 +159,9 @@ public enum Scenario {
     }
     if (scenario == LAGGING_REPLICAS) {
       return List.of(scenario, CALL_PERIODS);
+    }
+    if (scenario == OLD_EPOCHS) {
+      return List.of(scenario, TENANTS);
     }
     if (scenario == EPOCH_CHANGES) {
       return List.of(scenario, POOLED_READS);

@@ -75,6 +75,7 @@ public final class Simulation {
   private final FaultInjector injector;
   private final CommitFaults commitFaults;
   private final TableCorruption corruption;
+  private final TenantClients tenants;
 
   private Simulation(Simulator simulator, Scenario scenario) {
     this.simulator = simulator;
@@ -94,6 +95,7 @@ public final class Simulation {
         new FaultInjector(cluster, nodeFaults, workload, clients, administrator, bucketDeleter);
     commitFaults = new CommitFaults(cluster, nodeFaults, administrator, workload);
     corruption = new TableCorruption(cluster, reads, clients, workload);
+    tenants = new TenantClients(cluster, workload, clients, writes.getModel());
   }
 
   /** Runs {@code seed} on the calling thread. With {@code tracing}, it prints every event. */
@@ -143,6 +145,9 @@ public final class Simulation {
       new ReadHotspot(cluster, clients).runUntilSplit();
       workload.multiplyRate(3);
     }
+    if (scenario == Scenario.TENANTS) {
+      tenants.start();
+    }
     workload.raiseRate(FAULT_PHASE_MILLIS / 8);
     workload.start();
     if (!scenario.corruptsTable()) {
@@ -168,8 +173,12 @@ public final class Simulation {
     }
     workload.stop();
     versioning.stop();
+    tenants.stop();
     awaitConvergence();
     checkService();
+    if (scenario == Scenario.TENANTS) {
+      tenants.checkService();
+    }
     checkBackgroundWork();
     checkFinalState();
   }

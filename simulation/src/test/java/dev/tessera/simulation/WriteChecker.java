@@ -219,6 +219,8 @@ final class WriteChecker implements SimulatedGroup.Observer {
                 && status == MutationStatus.PRECONDITION_FAILED)
             && !(mutation instanceof Mutation.CloseBucket
                 || mutation instanceof Mutation.ReopenBucket
+                || mutation instanceof Mutation.CountTenant
+                || mutation instanceof Mutation.PurgeTenant
                 || mutation instanceof Mutation.ChangeSettings
                 || mutation instanceof Mutation.CopySettings)) {
           getRequests(mutation).senders.isDelayed = isDelayed(batch, request.findOrigin(index));
@@ -341,6 +343,10 @@ final class WriteChecker implements SimulatedGroup.Observer {
         && mutation instanceof Mutation.PutObject put
         && put.condition().keepsContent()) {
       // The model does not know the settings. The gateway would now copy the bytes.
+      expected = status;
+    } else if (status == MutationStatus.QUOTA_EXCEEDED
+        && TenantChecker.isFull(model, mutation.key())) {
+      // The TenantChecker finds the writes that should have got this status too.
       expected = status;
     } else {
       expected = model.apply(mutation, result.version());

@@ -10,6 +10,7 @@ import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.metadata.state.row.SettingsRows;
 import dev.tessera.metadata.state.row.VersionCursor;
 import dev.tessera.metadata.state.tenant.TenantBoundaries;
+import dev.tessera.metadata.state.tenant.TenantRows;
 import dev.tessera.metadata.state.tenant.TenantScan;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
@@ -222,6 +223,8 @@ class TenantPropertyTest {
             source.getState().record().epoch() + 1,
             new RangeChange.HandOff(export.getId().number())));
     destination.changeEpoch(new RangeChange.Adopt(export.getId(), 0, List.of()));
+    assertThat(TenantRows.listRowRanges(range).stream().skip(1))
+        .noneMatch(rows -> rows.hasRows(source.store));
     source.apply(new GroupCommand.FinishMove(export.getId().number()));
   }
 

@@ -45,6 +45,7 @@ class MutantTest {
           RetryRule.AREA,
           MoveRule.AREA,
           StateRule.AREA,
+          TenantRule.AREA,
           BlobRule.AREA);
 
   private static final List<Rule> RULES =

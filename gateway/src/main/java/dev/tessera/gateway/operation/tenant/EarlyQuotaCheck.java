@@ -38,6 +38,7 @@ public record EarlyQuotaCheck(Store store, TenantDepths depths) {
     // An earlier attempt of a retry may have used up the quota, and then has the result.
     if (byteCount < MIN_BODY_BYTES
         || request.getAttemptNumber() > 1
+        || (request.getClient().hasId() && request.getClient().ignoresAttemptNumbers())
         || !store.metadata().allowsWireVersion(TenantSettings.WIRE_VERSION)) {
       return null;
     }

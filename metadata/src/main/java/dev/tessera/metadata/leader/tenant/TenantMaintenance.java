@@ -3,6 +3,7 @@ package dev.tessera.metadata.leader.tenant;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.leader.epoch.EpochSupervisor;
 import dev.tessera.metadata.leader.move.RangeMover;
 import dev.tessera.metadata.leader.term.LeaderTerm;
@@ -21,11 +22,11 @@ import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.tenant.TenantSettings;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,9 @@ public final class TenantMaintenance {
 
   private static final long MAX_PURGE_PERIOD_MILLIS = 3_600_000;
   private static final long SURVEY_TIMEOUT_MILLIS = 500;
+
+  /** A bucket with tenants, of which the group owns a part. */
+  private record OwnedBucket(long id, TenantSettings settings, boolean isCounted) {}
 
   /** The work that a bucket needs next. */
   private sealed interface Step {}
@@ -126,19 +130,34 @@ public final class TenantMaintenance {
 
   private CompletableFuture<Empty> startRound() {
     nextRoundMillis = term.getMillis() + ROUND_PERIOD_MILLIS;
-    return term.scanSnapshot(
-            view -> {
-              NavigableMap<Long, TenantSettings> settingsById =
-                  TenantRows.readSettings(view, KeyRange.ALL);
-              EpochRecord record = GroupState.readFrom(view).record();
-              settingsById.keySet().removeIf(id -> !record.overlaps(KeyRange.ofBucket(id)));
-              return settingsById;
-            })
-        .thenApply(settingsById -> {
-          pendingBucketIds.addAll(settingsById.keySet());
-          settingsById.forEach(this::addPurgeIfDue);
+    return term.scanSnapshot(TenantMaintenance::listBuckets)
+        .thenApply(buckets -> {
+          for (OwnedBucket bucket : buckets) {
+            addPurgeIfDue(bucket.id, bucket.settings);
+            if (!bucket.isCounted || purgeScans.containsKey(bucket.id)) {
+              pendingBucketIds.add(bucket.id);
+            }
+          }
           return Empty.INSTANCE;
         });
+  }
+
+  private static List<OwnedBucket> listBuckets(KeyValueView view) {
+    GroupState state = GroupState.readFrom(view);
+    List<OwnedBucket> buckets = new ArrayList<>();
+    TenantRows.readSettings(view, KeyRange.ALL)
+        .forEach((id, settings) -> {
+          if (state.record().overlaps(KeyRange.ofBucket(id))) {
+            TenantScan scan =
+                new TenantScan(view, state.record(), state.moves().findCopiedRange(), id, settings);
+            buckets.add(
+                new OwnedBucket(
+                    id,
+                    settings,
+                    scan.findDetachedPart() == null && scan.listUncountedRanges().isEmpty()));
+          }
+        });
+    return buckets;
   }
 
   private void addPurgeIfDue(long bucketId, TenantSettings settings) {

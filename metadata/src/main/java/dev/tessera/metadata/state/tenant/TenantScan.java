@@ -24,7 +24,7 @@ public record TenantScan(
     @Nullable KeyRange outgoingRange,
     long bucketId,
     TenantSettings settings) {
-  private static final int MAX_PAGE_MUTATION_COUNT = 64;
+  private static final int MAX_PAGE_MUTATION_COUNT = 256;
   private static final int MAX_PAGE_SEEK_COUNT = 512;
   private static final int MAX_PAGE_ROW_COUNT = 8_192;
 
