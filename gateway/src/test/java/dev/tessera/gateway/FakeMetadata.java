@@ -81,6 +81,7 @@ final class FakeMetadata {
   volatile Runnable beforeWait = () -> {};
   final AtomicInteger waitCount = new AtomicInteger();
   final AtomicInteger deadlineCount = new AtomicInteger();
+  final AtomicInteger watchCount = new AtomicInteger();
   final List<WriteDeadline> writeDeadlines = new CopyOnWriteArrayList<>();
   final List<String> orderChecks = new CopyOnWriteArrayList<>();
   volatile boolean overtakesOrderChecks;
@@ -201,14 +202,26 @@ final class FakeMetadata {
         return new PrefixWatcher() {
           @Override
           public Baseline getBaseline(ObjectKey prefix) {
-            return new Baseline(1, 0);
+            return new Baseline(1, machine.getState().version());
           }
 
-          // Ends every watch soon, as a collision of markers would.
           @Override
           public Runnable startWatch(ObjectKey prefix, Baseline baseline, Listener listener) {
-            Future<?> timer = loop.schedule(listener::onWatchEnded, 20, TimeUnit.MILLISECONDS);
-            return () -> timer.cancel(false);
+            CompletableFuture<Boolean> ended = new CompletableFuture<>();
+            Future<?> timer =
+                loop.scheduleWithFixedDelay(
+                    () -> {
+                      watchCount.incrementAndGet();
+                      if ((listener.isEnding() || machine.getState().version() > baseline.version())
+                          && ended.complete(true)) {
+                        listener.onWatchEnded();
+                      }
+                    },
+                    20,
+                    20,
+                    TimeUnit.MILLISECONDS);
+            ended.thenRun(() -> timer.cancel(false));
+            return () -> ended.complete(true);
           }
         };
       }

@@ -1,6 +1,7 @@
 package dev.tessera.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
@@ -139,7 +140,7 @@ class TenantTest extends GatewayFixture {
         .isEqualTo("403 AccessDenied");
     try (RawConnection connection = new RawConnection(address)) {
       connection.send(signAs(phone, _ -> {}, "GET", "/photos?changes&wait=300" + ALICE, null));
-      put("u/bob/1", "1");
+      await().until(() -> metadata.watchCount.get() > 0);
       accessKeys.put("PHONE", new AccessKey("PHONE", "secret", "", List.of()));
       put("u/alice/1", "1");
       assertThat(connection.receive().getOutcome()).isEqualTo("403 AccessDenied");

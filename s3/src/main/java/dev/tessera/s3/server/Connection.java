@@ -277,7 +277,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
       channel.eventLoop().execute(this::resumeDecoding);
     }
     if (slot != null && exchange != null && exchange.isSuspended) {
-      slot.suspend(/* holdsBuffers= */ decoder.hasInput() || exchange.getBody().getLength() != 0);
+      slot.suspend(/* holdsBuffers= */ decoder.hasInput() || !exchange.isSmall);
     } else if (slot != null && exchange != null) {
       slot.setWaitingForClient(
           exchange.getBody().isWaitingForClient() || timeout.isSendingSlowly());

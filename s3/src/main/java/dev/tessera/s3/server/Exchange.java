@@ -1,6 +1,7 @@
 package dev.tessera.s3.server;
 
 import dev.tessera.s3.RequestHead;
+import dev.tessera.s3.S3Request;
 import java.net.SocketAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,12 @@ public final class Exchange {
 
   private static final long MAX_HELD_NANOS = 10_000_000_000L;
 
+  /** Half of the heap for each connection. The rest is for the objects of a request of any size. */
+  private static final int MAX_SUSPENDED_BYTES = 8 << 10;
+
+  /** The heap of a parsed query parameter, apart from its text. */
+  private static final int PARAMETER_BYTES = 128;
+
   private final Connection connection;
   private final RequestHead request;
   private final RequestBody body;
@@ -38,6 +45,9 @@ public final class Exchange {
   boolean responseWritten;
   boolean keepAlive;
   boolean isSuspended;
+
+  /** Whether the request fits the heap that the limit of idle connections leaves for each. */
+  boolean isSmall;
 
   /** Whether the response has no {@code Content-Length}, and ends with the connection. */
   boolean closeDelimited;
@@ -149,10 +159,16 @@ public final class Exchange {
   }
 
   /**
-   * Starts a wait that the client has asked for. The connection then counts as idle: it takes none
-   * of the active limit, and can be evicted.
+   * Starts a wait that the client has asked for. The connection can then be evicted like a stalled
+   * one, and takes none of the active limit unless {@code parsed}, its request, is large.
    */
-  public void suspend() {
+  public void suspend(S3Request parsed) {
+    isSmall =
+        body.getLength() == 0
+            && request.headers().getBufferLength()
+                    + 2 * request.uri().length()
+                    + PARAMETER_BYTES * parsed.query().size()
+                <= MAX_SUSPENDED_BYTES;
     isSuspended = true;
     connection.updateReading();
   }

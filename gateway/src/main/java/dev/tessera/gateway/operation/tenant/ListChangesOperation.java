@@ -129,7 +129,7 @@ public final class ListChangesOperation extends ReadOperation
                 requireNonNull(reader)::endWait,
                 deadlineNanos - waitStartNanos,
                 TimeUnit.NANOSECONDS);
-    request.exchange.suspend();
+    request.exchange.suspend(request.head);
   }
 
   @Override
