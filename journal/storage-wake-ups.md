@@ -64,3 +64,30 @@ A busy gateway asked all three replicas, although two suffice. Asking a fixed tw
 | 48, as on the fleet at 200,000/s | 1.13 | 0.99 |
 
 The price is that a paused replica delays the rounds without a third node by one hedge time, 30 ms, once.
+
+## On the fleet
+
+One run of 177bcedc, which has the paced loop, the batch period and the confirmations, but also small blobs in refills. The machines differ from those of the earlier run.
+
+| Storage nodes, per request | 200,000/s, 7bf834b0 | 177bcedc | Peak, 7bf834b0 | 177bcedc |
+|---|--:|--:|--:|--:|
+| CPU time, µs | 198 | 158 | 104 | 73 |
+| Of that, the event loops and the leaders' loop | 66 | 59 | 39 | 26 |
+| Wake-ups | 1.54 | 1.23 | 0.80 | 0.54 |
+| Raft entries, on all replicas | 0.039 | 0.042 | 0.018 | 0.014 |
+| Gateways' flushes | 0.63 | 0.82 | 0.30 | 0.24 |
+
+The peak rose from 387,000 to 523,000/s, which spreads the fixed costs, so these changes explain only a part. At 200,000/s the latency halved, and with it the gateways' delay, which the rule for closed loops bounds. So packets rose, and the batch period stayed near 8 ms.
+
+A read at 400,000/s spent 19 ms in the cluster, with a delay of about 7 ms. Two causes were found by reading, and their fixes were not measured:
+a refill that took over an eighth of the delay waited for the next flush, and a packet with a write held its reads for that eighth.
+
+I also suspected the bursts of one common flush. A queueing model of a gateway's tunnel, with guessed costs for packets and bytes, gave these medians for a read, in ms:
+
+| The tunnel's load at a delay of 7.2 ms | 7.2 ms | The same, with the cells in two phases | 5 ms | 3.5 ms |
+|--:|--:|--:|--:|--:|
+| 70% | 11.3 | 10.8 | 9.9 | 8.5 |
+| 86% | 12.7 | 11.3 | 10.8 | 11.8 |
+| 95% | 13.8 | 12.2 | 22.0 | 118 |
+
+Phases gain too little to be built. A shorter delay gains as little, and overloads a gateway that is near its limit.
