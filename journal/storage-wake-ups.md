@@ -22,6 +22,9 @@ All processes used only the C1 compiler. Counts are voluntary context switches o
 That is one run each. The paced loop alone, in an earlier pair on saturated cores, took the first row from 0.93 to 0.49 and the total from 2.91 to 2.33; the rest is the longer batch period.
 **The goal of half was missed here.** This cell has a fifth of a fleet node's requests for each Raft entry, and each fsync sleeps three times. On the fleet, the loops' share should be larger.
 
+With one connection and unpatched builds, two alternating pairs gave 174 and 149 requests/s before, and 178 and 139 after: no difference beyond the noise.
+`chaos` with a patched gateway of four shared loops killed and paused a leader and a witness at 1,500 requests/s, without a violation or a failed request.
+
 ## Decisions
 
 | Option | Verdict |

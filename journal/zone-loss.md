@@ -82,3 +82,10 @@ Three more runs at 8,000/s, two old and one new, were overloaded before any faul
 The changes shorten a reconnection by about a third, and were not measured one by one. It remains the most expensive of the three events, and the only one that grows much with the load. I think that the cause is the CPU time of
 about ten thousand TLS handshakes and of the catch-up, which here comes out of the same 32 cores as everything else, but I took no profile. Resuming TLS sessions, or reopening a zone's connections gradually, would be the next experiments.
 The idle figures, taken for 8 s just after a load, vary more between runs than between builds.
+
+## A second attempt at sampling
+
+After a failed write, an event loop probed 32 nodes of the zone and its metadata nodes, and avoided the others while a quarter of those were suspected. The sample grew by one node every 2 s while all were suspected.
+In `ZoneLossTest`, a cut then called 63 of 256 nodes, and the reconnection 67 instead of 200. **It was not kept:** an overloaded gateway stored 79 and 150 of 30,000 blobs with two copies, where it must store none,
+and a write took 204 ms while the zone stayed lost, probably because a new member of the sample counted as healthy until it was suspected.
+The next attempt should avoid a zone only if its whole sample is silent, and probe all of it otherwise. That needs a failure detector that reports a probe's success.
