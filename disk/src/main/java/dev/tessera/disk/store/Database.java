@@ -137,7 +137,8 @@ final class Database {
   }
 
   long countUnflushedRows() throws RocksDBException {
-    return rocks.getLongProperty("rocksdb.num-entries-active-mem-table");
+    return rocks.getLongProperty("rocksdb.num-entries-active-mem-table")
+        + rocks.getLongProperty("rocksdb.num-entries-imm-mem-tables");
   }
 
   long estimateSize(byte[] start, byte[] end) {

@@ -15,8 +15,22 @@ import org.rocksdb.WriteOptions;
  * stay within the budget together. Indexes and Bloom filters, about 1% of the data, are extra.
  */
 public final class StoreOptions implements AutoCloseable {
-  private static final long MIN_MEMTABLE_BYTES = 4L << 20;
-  private static final long MAX_MEMTABLE_BYTES = 32L << 20;
+  private static final long MIN_FLUSH_BYTES = 4L << 20;
+  private static final long MAX_FLUSH_BYTES = 32L << 20;
+
+  /** An insertion into a small memtable misses the CPU's caches less often. */
+  private static final int MEMTABLES_PER_FLUSH = 4;
+
+  /**
+   * Each flushed table spans all keys, so their compaction rewrites the whole next level. Collecting
+   * three times RocksDB's default nearly halves the written bytes (journal/disk-bandwidth.md).
+   */
+  private static final int LEVEL0_COMPACTION_FILE_COUNT = 12;
+
+  // RocksDB's default distances from the count above.
+  private static final int LEVEL0_SLOWDOWN_FILE_COUNT = LEVEL0_COMPACTION_FILE_COUNT + 16;
+  private static final int LEVEL0_STOP_FILE_COUNT = LEVEL0_COMPACTION_FILE_COUNT + 32;
+
   private static final int BACKGROUND_JOBS = 4;
   private static final long AUTOMATIC_ENTRY_CHARGE = 0;
   private static final int AUTOMATIC_SHARD_BITS = -1;
@@ -50,10 +64,14 @@ public final class StoreOptions implements AutoCloseable {
         new HyperClockCache(memoryBudgetBytes, AUTOMATIC_ENTRY_CHARGE, AUTOMATIC_SHARD_BITS, false);
     writeBuffers = new WriteBufferManager(memoryBudgetBytes / 2, cache);
     writeOptions.setDisableWAL(true);
-    databaseOptions =
-        CommonOptions.createOptions(
-            cache, Math.clamp(memoryBudgetBytes / 8, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES));
+    long flushBytes = Math.clamp(memoryBudgetBytes / 8, MIN_FLUSH_BYTES, MAX_FLUSH_BYTES);
+    databaseOptions = CommonOptions.createOptions(cache, flushBytes / MEMTABLES_PER_FLUSH);
     databaseOptions
+        .setMinWriteBufferNumberToMerge(MEMTABLES_PER_FLUSH)
+        .setMaxWriteBufferNumber(MEMTABLES_PER_FLUSH * databaseOptions.maxWriteBufferNumber())
+        .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT)
+        .setLevel0SlowdownWritesTrigger(LEVEL0_SLOWDOWN_FILE_COUNT)
+        .setLevel0StopWritesTrigger(LEVEL0_STOP_FILE_COUNT)
         .setWriteBufferManager(writeBuffers)
         .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
         .setMaxBackgroundJobs(BACKGROUND_JOBS)
