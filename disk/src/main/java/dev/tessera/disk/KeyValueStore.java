@@ -4,7 +4,8 @@ import java.util.function.Supplier;
 
 /**
  * The rows of one replica. Keys that start with a zero byte are reserved for the store. Only the
- * state machine's thread calls the inherited read methods and {@link #write}.
+ * state machine's thread calls the inherited read methods and {@link #write}, except that other
+ * threads may call {@link #get} between two writes.
  */
 public interface KeyValueStore extends KeyValueView {
   /**

@@ -5,12 +5,14 @@ import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.metadata.state.cache.CacheGeneration;
 import dev.tessera.metadata.state.cache.ObjectRowCache;
+import dev.tessera.metadata.state.cache.PrefetchingView;
 import dev.tessera.metadata.state.row.MissingView;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.metadata.state.row.ValueBuffer;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.rpc.RpcException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   private volatile @Nullable KeyValueStore store;
   private volatile GroupState state = GroupState.INITIAL;
 
+  private final Executor readExecutor;
   private final RangeExporter exporter;
   private final ObjectRowCache rowCache;
   private volatile CacheGeneration cachedRows;
@@ -52,11 +55,12 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   }
 
   /**
-   * {@code readExecutor} encodes the segments of {@link #getExporter}, and {@code scanExecutor}
+   * {@code readExecutor} encodes the segments of {@link #getExporter} and prefetches rows, and {@code scanExecutor}
    * builds the filters of calls.
    */
   public GroupStateMachine(
       Listener listener, ObjectRowCache rowCache, Executor readExecutor, Executor scanExecutor) {
+    this.readExecutor = readExecutor;
     this.exporter = new RangeExporter(readExecutor);
     this.callTable = new CallTable(scanExecutor);
     this.rowCache = rowCache;
@@ -142,16 +146,23 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
             state.version(),
             state.record(),
             /* fillsObjects= */ false);
-    ApplyResult result =
-        new StateTransition(
-                state,
-                view,
-                new ValueBuffer(current::spillValue),
-                history,
-                retries,
-                callTable,
-                changes)
-            .applyCommand(command, index, term);
+    ApplyResult result;
+    try (PrefetchingView prefetched =
+        PrefetchingView.start(
+            view,
+            command instanceof GroupCommand.Batch batch ? batch.requests() : List.of(),
+            readExecutor)) {
+      result =
+          new StateTransition(
+                  state,
+                  prefetched,
+                  new ValueBuffer(current::spillValue),
+                  history,
+                  retries,
+                  callTable,
+                  changes)
+              .applyCommand(command, index, term);
+    }
     exporter.recordChanges(changes);
     WriteSet placedChanges = callTable.placeRows(changes, result.state(), current);
     if (!invalidatesCache(command, result.state(), changes)) {
