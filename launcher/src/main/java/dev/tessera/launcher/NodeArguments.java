@@ -240,7 +240,7 @@ final class NodeArguments {
   /** Few busy event loops cost less per request than many that sleep between requests. */
   private int getThreadCount(ClusterLayout layout, Role role) {
     return Math.max(
-        1, coreCount * (role == Role.GATEWAY ? 8 : 2) / 16 / layout.getMembers(role).size());
+        1, coreCount * (role == Role.GATEWAY ? 8 : 3) / 16 / layout.getMembers(role).size());
   }
 
   private long getMemoryShareMib(ClusterLayout layout, Role role) {

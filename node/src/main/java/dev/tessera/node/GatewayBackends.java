@@ -24,8 +24,8 @@ import java.util.Map;
 
 /** Creates the cluster clients of a gateway's event loops, which share caches and batch loops. */
 final class GatewayBackends {
-  /** A request costs its S3 loop over six times the CPU time that it costs a shared loop. */
-  private static final int S3_LOOPS_PER_SHARED_LOOP = 6;
+  /** A request costs its S3 loop over eight times the CPU time that it costs a shared loop. */
+  private static final int S3_LOOPS_PER_SHARED_LOOP = 8;
 
   private final Node node;
   private final CoordinatorClient coordinator;
