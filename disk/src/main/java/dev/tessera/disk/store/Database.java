@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -37,9 +38,11 @@ final class Database {
   final Consumer<IOException> onFailure;
   final TombstoneCompactor tombstones = new TombstoneCompactor(this);
   final BackgroundWriter writer = new BackgroundWriter();
+  final CompactionPacer pacer = new CompactionPacer();
   final ReadOptions latestOptions = new ReadOptions();
 
   private final Path directory;
+  private final Options databaseOptions;
   private final CountDownLatch unused = new CountDownLatch(1);
   private final ReferenceCount references = new ReferenceCount(unused::countDown);
   private volatile boolean closing;
@@ -51,11 +54,15 @@ final class Database {
       throws IOException {
     this.directory = directory;
     this.onFailure = onFailure;
+    databaseOptions = new Options(options.databaseOptions);
+    databaseOptions.setRateLimiter(pacer.limiter);
     try {
-      rocks = RocksDB.open(options.databaseOptions, directory.toString());
+      rocks = RocksDB.open(databaseOptions, directory.toString());
     } catch (RocksDBException failure) {
       latestOptions.close();
       tombstones.close();
+      databaseOptions.close();
+      pacer.close();
       checkManifestExists(directory);
       throw translateFailure(failure, directory);
     }
@@ -210,6 +217,8 @@ final class Database {
     latestOptions.close();
     tombstones.close();
     rocks.close();
+    databaseOptions.close();
+    pacer.close();
   }
 
   /** A RocksDB snapshot. It holds one reference to the database. */

@@ -138,6 +138,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
           addChanges(changes, batch);
           batch.put(APPLIED_INDEX_KEY, indexValue);
           open.rocks.write(options.writeOptions, batch);
+          open.pacer.recordWrite(open.rocks, batch.getDataSize());
         }
       }
       open.invalidateSnapshot();

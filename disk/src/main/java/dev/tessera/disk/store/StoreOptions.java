@@ -22,13 +22,14 @@ public final class StoreOptions implements AutoCloseable {
   private static final int MEMTABLES_PER_FLUSH = 4;
 
   /**
-   * Each flushed table spans all keys, so their compaction rewrites the whole next level. Collecting
-   * three times RocksDB's default nearly halves the written bytes (journal/disk-bandwidth.md).
+   * Each flushed table spans all keys, so their compaction rewrites the whole next level.
+   * Collecting three times RocksDB's default nearly halves the written bytes
+   * (journal/disk-bandwidth.md).
    */
-  private static final int LEVEL0_COMPACTION_FILE_COUNT = 12;
+  static final int LEVEL0_COMPACTION_FILE_COUNT = 12;
 
   // RocksDB's default distances from the count above.
-  private static final int LEVEL0_SLOWDOWN_FILE_COUNT = LEVEL0_COMPACTION_FILE_COUNT + 16;
+  static final int LEVEL0_SLOWDOWN_FILE_COUNT = LEVEL0_COMPACTION_FILE_COUNT + 16;
   private static final int LEVEL0_STOP_FILE_COUNT = LEVEL0_COMPACTION_FILE_COUNT + 32;
 
   private static final int BACKGROUND_JOBS = 4;

@@ -99,7 +99,12 @@ final class TombstoneCompactor {
   }
 
   private void compactRange(byte[] start, byte[] end) throws RocksDBException {
-    database.rocks.compactRange(database.rocks.getDefaultColumnFamily(), start, end, options);
+    database.pacer.setUrgent(true);
+    try {
+      database.rocks.compactRange(database.rocks.getDefaultColumnFamily(), start, end, options);
+    } finally {
+      database.pacer.setUrgent(false);
+    }
   }
 
   private interface Task {
