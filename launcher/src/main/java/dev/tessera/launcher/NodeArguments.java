@@ -30,7 +30,7 @@ final class NodeArguments {
   private static final long MAX_CACHE_MIB = 8192;
   private static final Pattern MAX_HEAP_FLAG = Pattern.compile("-xmx(\\d{1,9})([mg])");
   private static final Pattern COLLECTOR_FLAG = Pattern.compile("-XX:\\+Use\\w+GC");
-  private static final long MIN_PRE_TOUCH_SHARE_MIB = 8192;
+  private static final long MIN_LARGE_SHARE_MIB = 8192;
 
   /**
    * The JVM rejects two collectors or inconsistent heap sizes, so a user's flag replaces its group.
@@ -148,7 +148,7 @@ final class NodeArguments {
         };
     flags.add("-XX:ActiveProcessorCount=" + Math.max(2, processorCount));
     // Little survives a young collection, and a growing one would fault on fresh pages under load.
-    if (role == Role.GATEWAY && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {
+    if (role == Role.GATEWAY && shareMib >= MIN_LARGE_SHARE_MIB) {
       long youngMib = heapMib / 2;
       flags.addAll(
           List.of(
@@ -162,7 +162,7 @@ final class NodeArguments {
       flags.addAll(List.of("-XX:+UseParallelGC", "-XX:MaxTenuringThreshold=1"));
     }
     // A blob write waits for all three replicas, so their pauses would add up in its latency.
-    if (role == Role.STORAGE && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {
+    if (role == Role.STORAGE && shareMib >= MIN_LARGE_SHARE_MIB) {
       // Touching a larger initial heap would delay each start by 1 s per GiB.
       flags.addAll(
           List.of(
@@ -174,7 +174,7 @@ final class NodeArguments {
     }
     // The page faults of a new table would delay validations. The kernel closes the sockets of a
     // killed process only after it has freed the heap: 30 ms with huge pages, 110 ms without.
-    if (role == Role.WITNESS && shareMib >= MIN_PRE_TOUCH_SHARE_MIB) {
+    if (role == Role.WITNESS && shareMib >= MIN_LARGE_SHARE_MIB) {
       flags.addAll(
           List.of(
               "-Xms" + heapMib + "m",
@@ -207,12 +207,12 @@ final class NodeArguments {
                 "--credentials=" + directory.getCredentialsFile()));
     String dataDirectory = "--data-dir=" + directory.getProcess(member).getDataDirectory();
     String threads = "--threads=" + getThreadCount(layout, member.role());
+    long shareMib = getMemoryShareMib(layout, member.role());
+    // The leader serves most small blobs, so the caches of the three storage nodes do not add up.
+    int cacheDivisor = member.role() == Role.GATEWAY ? 8 : shareMib >= MIN_LARGE_SHARE_MIB ? 6 : 16;
     String cacheSize =
         "--cache-size="
-            + Math.clamp(
-                getMemoryShareMib(layout, member.role()) / (member.role() == Role.GATEWAY ? 8 : 16),
-                MIN_CACHE_MIB,
-                getMaxCacheMib(member.role()))
+            + Math.clamp(shareMib / cacheDivisor, MIN_CACHE_MIB, getMaxCacheMib(member.role()))
             + "MiB";
     flags.addAll(
         switch (member.role()) {

@@ -55,8 +55,8 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   }
 
   /**
-   * {@code readExecutor} encodes the segments of {@link #getExporter} and prefetches rows, and {@code scanExecutor}
-   * builds the filters of calls.
+   * {@code readExecutor} encodes the segments of {@link #getExporter} and prefetches rows, and
+   * {@code scanExecutor} builds the filters of calls.
    */
   public GroupStateMachine(
       Listener listener, ObjectRowCache rowCache, Executor readExecutor, Executor scanExecutor) {

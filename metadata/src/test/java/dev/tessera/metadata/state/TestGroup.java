@@ -166,7 +166,13 @@ public final class TestGroup implements GroupStateMachine.Listener {
   void assertSameMemory(TestGroup expected) {
     assertThat(machine)
         .usingRecursiveComparison()
-        .ignoringFields("listener", "store", "readExecutor", "rowCache", "cachedRows", "callTable.filtersByNumber")
+        .ignoringFields(
+            "listener",
+            "store",
+            "readExecutor",
+            "rowCache",
+            "cachedRows",
+            "callTable.filtersByNumber")
         .isEqualTo(expected.machine);
   }
 
