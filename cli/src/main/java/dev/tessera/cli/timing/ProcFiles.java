@@ -14,6 +14,7 @@ final class ProcFiles {
   /** USER_HZ is 100 on the architectures that Tessera supports. */
   static final double SECONDS_PER_TICK = 0.01;
 
+  private static final int SECTOR_BYTES = 512;
   private static final List<String> CPU_STATES =
       List.of("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal");
   private static final Set<String> TCP_COUNTERS = Set.of("InSegs", "OutSegs", "RetransSegs");
@@ -21,7 +22,7 @@ final class ProcFiles {
 
   private ProcFiles() {}
 
-  /** Returns the seconds of all cores in each state of proc_stat(5), and the TCP segments. */
+  /** Returns the seconds of all cores in each state of proc_stat(5), the TCP segments, and the load of each block device. */
   static Map<String, Double> readMachineCounters(Path procDirectory) throws IOException {
     Map<String, Double> counters = new TreeMap<>();
     String[] ticks = splitFields(Files.readAllLines(procDirectory.resolve("stat")).getFirst());
@@ -40,7 +41,22 @@ final class ProcFiles {
         counters.put(tcpRows.getFirst()[index], Double.parseDouble(tcpRows.getLast()[index]));
       }
     }
+    Files.readAllLines(procDirectory.resolve("diskstats"))
+        .forEach(line -> addDiskCounters(splitFields(line), counters));
     return counters;
+  }
+
+  /** The kernel's admin-guide/iostats describes the {@code fields}. Times become seconds. */
+  private static void addDiskCounters(String[] fields, Map<String, Double> counters) {
+    double writeCount = Double.parseDouble(fields[7]);
+    if (writeCount > 0) {
+      String label = "{device=\"" + fields[2] + "\"}";
+      counters.put("diskReadBytes" + label, Double.parseDouble(fields[5]) * SECTOR_BYTES);
+      counters.put("diskWrites" + label, writeCount);
+      counters.put("diskWrittenBytes" + label, Double.parseDouble(fields[9]) * SECTOR_BYTES);
+      counters.put("diskWriteTime" + label, Double.parseDouble(fields[10]) / 1e3);
+      counters.put("diskBusy" + label, Double.parseDouble(fields[12]) / 1e3);
+    }
   }
 
   static String[] splitFields(String line) {

@@ -49,6 +49,7 @@ public final class TimingTable {
     table.printPhases(output);
     List<PhaseUsage> sampled = phases.stream().filter(phase -> !phase.usages().isEmpty()).toList();
     ResourceTables.printMachineTime(sampled, output);
+    DiskTable.print(sampled, output);
     ResourceTables.printCpuTime(sampled, output);
     StageTable.print(sampled, output);
     ResourceTables.printCounts(sampled, output);

@@ -68,6 +68,7 @@ class TimingTableTest {
         .contains("| Server CPU time per request, us | 40.0: the roofline | 1,400 |")
         .contains("| Metadata hit rate |  | 75% |")
         .contains("| 2,000/s offered | gateway | 2 | 25% | 10% | 15% | 0% | 0% | 50% |")
+        .contains("| 2,000/s offered | gateway | 80% | 400 | 0 | 2,000 | 1.50 |")
         .contains("| gateway | threads s3 | 1,200 |")
         .contains("| 13.0: 5 round trips, and 2 fsyncs of 1.50 ms |")
         .contains("| gateway | fsyncs of Raft logs | 0.20 |")
@@ -213,6 +214,18 @@ class TimingTableTest {
             stolenCores,
             "cpu{state=\"idle\"}",
             2 - stolenCores,
+            "diskBusy{device=\"vda\"}",
+            0.1,
+            "diskWrites{device=\"vda\"}",
+            9000.0,
+            "diskBusy{device=\"vdb\"}",
+            0.8,
+            "diskWrites{device=\"vdb\"}",
+            2000.0,
+            "diskWriteTime{device=\"vdb\"}",
+            3.0,
+            "diskWrittenBytes{device=\"vdb\"}",
+            4e8,
             "OutSegs",
             3000.0);
     Map<String, Double> processRates =
