@@ -1,6 +1,7 @@
 package dev.tessera.disk.store;
 
 import java.util.concurrent.TimeUnit;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDB;
@@ -9,9 +10,23 @@ import org.rocksdb.RocksDBException;
 /**
  * Limits one store's compactions to the rate that its writes need (journal/disk-bandwidth.md). All
  * replicas of a group compact at the same time, so a burst at full speed would delay every commit.
- * Only reads are limited, which leaves flushes at full speed. Thread-safe.
+ * Only reads are limited, which leaves flushes at full speed. Thread-safe, except for {@link
+ * #updateTrigger}.
  */
 final class CompactionPacer {
+  /**
+   * Each flushed table spans all keys, so their compaction rewrites the whole next level. A busy
+   * store collects three times RocksDB's default, which nearly halves the bytes that it writes.
+   */
+  static final int BUSY_LEVEL0_FILE_COUNT = 12;
+
+  /** RocksDB's default. Fewer tables make reads faster, and deletions free their space sooner. */
+  static final int QUIET_LEVEL0_FILE_COUNT = 4;
+
+  // RocksDB's default distances from the start of a compaction.
+  static final int LEVEL0_SLOWDOWN_FILE_COUNT = BUSY_LEVEL0_FILE_COUNT + 16;
+  static final int LEVEL0_STOP_FILE_COUNT = BUSY_LEVEL0_FILE_COUNT + 32;
+
   static final long MIN_BYTES_PER_SECOND = 16L << 20;
   static final long MAX_BYTES_PER_SECOND = 16L << 30;
 
@@ -22,7 +37,7 @@ final class CompactionPacer {
   static final int BACKLOG_SECONDS = 60;
 
   /** Each further table doubles the rate, so the limit is gone before RocksDB delays writes. */
-  static final int MAX_PACED_LEVEL0_FILE_COUNT = StoreOptions.LEVEL0_COMPACTION_FILE_COUNT + 8;
+  static final int MAX_PACED_LEVEL0_FILE_COUNT = BUSY_LEVEL0_FILE_COUNT + 8;
 
   private static final long UPDATE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long REFILL_PERIOD_MICROS = 10_000;
@@ -38,6 +53,35 @@ final class CompactionPacer {
   private long periodStartNanos = System.nanoTime();
   private long writtenBytes;
   private boolean isUrgent;
+
+  // Confined to the thread that calls updateTrigger.
+  private long checkedSequence;
+  private int triggerFileCount = QUIET_LEVEL0_FILE_COUNT;
+
+  /**
+   * Selects the number of flushed tables that starts a compaction, by whether {@code rocks} got
+   * {@code busyRowCount} changes since the previous call. Blocks.
+   */
+  void updateTrigger(RocksDB rocks, long busyRowCount) {
+    long sequence = rocks.getLatestSequenceNumber();
+    int fileCount =
+        sequence - checkedSequence >= busyRowCount
+            ? BUSY_LEVEL0_FILE_COUNT
+            : QUIET_LEVEL0_FILE_COUNT;
+    checkedSequence = sequence;
+    if (fileCount != triggerFileCount) {
+      try {
+        rocks.setOptions(
+            MutableColumnFamilyOptions.builder()
+                .setLevel0FileNumCompactionTrigger(fileCount)
+                .build());
+        triggerFileCount = fileCount;
+      } catch (RocksDBException _) {
+        // RocksDB could not write its file of options, which no row needs. The next call retries.
+        triggerFileCount = 0;
+      }
+    }
+  }
 
   /** Counts a write to {@code rocks}, and adjusts the rate once in each period. */
   synchronized void recordWrite(RocksDB rocks, long byteCount) throws RocksDBException {

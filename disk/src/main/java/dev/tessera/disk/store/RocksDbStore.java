@@ -212,6 +212,17 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     });
   }
 
+  /**
+   * Lets the store collect more tables for each compaction if it got {@code busyRowCount} changes
+   * since the previous call, and fewer otherwise. Blocks. Call it periodically, on one thread.
+   */
+  public void updateCompactionTrigger(long busyRowCount) {
+    useDatabase(open -> {
+      open.pacer.updateTrigger(open.rocks, busyRowCount);
+      return open;
+    });
+  }
+
   /** Flushes the store if a crash would lose at least {@code minRowCount} changes. Blocks. */
   public void flushRows(long minRowCount) {
     useDatabase(open -> {

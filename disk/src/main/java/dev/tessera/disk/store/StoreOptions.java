@@ -21,17 +21,6 @@ public final class StoreOptions implements AutoCloseable {
   /** An insertion into a small memtable misses the CPU's caches less often. */
   private static final int MEMTABLES_PER_FLUSH = 4;
 
-  /**
-   * Each flushed table spans all keys, so their compaction rewrites the whole next level.
-   * Collecting three times RocksDB's default nearly halves the written bytes
-   * (journal/disk-bandwidth.md).
-   */
-  static final int LEVEL0_COMPACTION_FILE_COUNT = 12;
-
-  // RocksDB's default distances from the count above.
-  static final int LEVEL0_SLOWDOWN_FILE_COUNT = LEVEL0_COMPACTION_FILE_COUNT + 16;
-  private static final int LEVEL0_STOP_FILE_COUNT = LEVEL0_COMPACTION_FILE_COUNT + 32;
-
   private static final int BACKGROUND_JOBS = 4;
   private static final long AUTOMATIC_ENTRY_CHARGE = 0;
   private static final int AUTOMATIC_SHARD_BITS = -1;
@@ -70,9 +59,9 @@ public final class StoreOptions implements AutoCloseable {
     databaseOptions
         .setMinWriteBufferNumberToMerge(MEMTABLES_PER_FLUSH)
         .setMaxWriteBufferNumber(MEMTABLES_PER_FLUSH * databaseOptions.maxWriteBufferNumber())
-        .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT)
-        .setLevel0SlowdownWritesTrigger(LEVEL0_SLOWDOWN_FILE_COUNT)
-        .setLevel0StopWritesTrigger(LEVEL0_STOP_FILE_COUNT)
+        .setLevel0FileNumCompactionTrigger(CompactionPacer.QUIET_LEVEL0_FILE_COUNT)
+        .setLevel0SlowdownWritesTrigger(CompactionPacer.LEVEL0_SLOWDOWN_FILE_COUNT)
+        .setLevel0StopWritesTrigger(CompactionPacer.LEVEL0_STOP_FILE_COUNT)
         .setWriteBufferManager(writeBuffers)
         .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
         .setMaxBackgroundJobs(BACKGROUND_JOBS)

@@ -5,7 +5,9 @@ import static dev.tessera.disk.store.CompactionPacer.MIN_BYTES_PER_SECOND;
 import static dev.tessera.disk.store.CompactionPacer.computeRate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
+import static org.awaitility.Awaitility.await;
 
+import dev.tessera.disk.WriteSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
@@ -26,9 +28,32 @@ class CompactionPacerTest {
 
   @Test
   void liftsTheLimitBeforeWritesAreDelayed() {
-    assertThat(computeRate(0, 0, StoreOptions.LEVEL0_SLOWDOWN_FILE_COUNT - 2))
+    assertThat(computeRate(0, 0, CompactionPacer.LEVEL0_SLOWDOWN_FILE_COUNT - 2))
         .isGreaterThanOrEqualTo(1_024 * MIB);
     assertThat(computeRate(0, Long.MAX_VALUE, Integer.MAX_VALUE)).isEqualTo(MAX_BYTES_PER_SECOND);
+  }
+
+  /** Otherwise the deletions in those tables would never free their space. */
+  @Test
+  void compactsTheCollectedTablesOnceTheStoreIsQuiet(@TempDir Path directory) throws IOException {
+    int tableCount = CompactionPacer.BUSY_LEVEL0_FILE_COUNT - 1;
+    try (StoreOptions options = new StoreOptions(64 * MIB);
+        RocksDbStore store =
+            new RocksDbStore(directory.resolve("state"), options, failure -> fail(failure))) {
+      for (int index = 1; index <= tableCount; index++) {
+        WriteSet changes = new WriteSet();
+        changes.put(new byte[] {1}, new byte[] {(byte) index});
+        store.write(changes, index);
+        store.updateCompactionTrigger(1);
+        store.flushRows(1);
+      }
+      assertThat(store.listTableFiles()).hasSize(tableCount);
+
+      store.updateCompactionTrigger(1);
+
+      await().until(() -> store.listTableFiles().size() < CompactionPacer.QUIET_LEVEL0_FILE_COUNT);
+      assertThat(store.get(new byte[] {1})).containsExactly(tableCount);
+    }
   }
 
   @Test

@@ -206,6 +206,9 @@ final class JraftReplica<R> implements RaftReplica<R> {
   }
 
   private void flushStore() {
+    if (isRunning() && !host.diskHealth().getCondition().exhausted()) {
+      store.updateCompactionTrigger(MIN_FLUSH_ROW_COUNT);
+    }
     if (isRunning() && !host.diskHealth().getCondition().full()) {
       store.compactDeletedRanges(MIN_FLUSH_ROW_COUNT);
       store.flushRows(MIN_FLUSH_ROW_COUNT);
