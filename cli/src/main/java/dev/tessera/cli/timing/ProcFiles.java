@@ -22,7 +22,10 @@ final class ProcFiles {
 
   private ProcFiles() {}
 
-  /** Returns the seconds of all cores in each state of proc_stat(5), the TCP segments, and the load of each block device. */
+  /**
+   * Returns the seconds of all cores in each state of proc_stat(5), the TCP segments, and the load
+   * of each block device.
+   */
   static Map<String, Double> readMachineCounters(Path procDirectory) throws IOException {
     Map<String, Double> counters = new TreeMap<>();
     String[] ticks = splitFields(Files.readAllLines(procDirectory.resolve("stat")).getFirst());

@@ -20,7 +20,7 @@ public final class EventLoops {
 
   /** Returns {@code threadCount} event loops on daemon threads. */
   public static EventLoopGroup createGroup(String name, int threadCount) {
-    return createGroup(name, threadCount, (IoHandlerFactory) loop -> new SpinningIoHandler(EpollIoHandler.newFactory().newHandler(loop)));
+    return createGroup(name, threadCount, EpollIoHandler.newFactory());
   }
 
   /**
@@ -39,7 +39,7 @@ public final class EventLoops {
 
   static EventLoopGroup createPollingGroup(
       String name, int threadCount, LongSupplier periodNanos, int minEventsPerPoll) {
-    IoHandlerFactory factory = (IoHandlerFactory) loop -> new SpinningIoHandler(EpollIoHandler.newFactory().newHandler(loop));
+    IoHandlerFactory factory = EpollIoHandler.newFactory();
     return createGroup(
         name,
         threadCount,
