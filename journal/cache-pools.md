@@ -15,7 +15,7 @@ and storage cost 104 µs per request against 47. The hypothesis was that storage
 | What makes an owner slow? | The latency of its tasks includes its storage nodes. A slow node would then get the calls of all members, which makes it slower. | The latency of the calls. An owner that cannot reach its group declines. |
 | Who forms a write request? | If the owner merged the mutations under its own request ID, the caller could not repeat them after the owner's death, and would have to answer 503. | The caller. The owner relays it unchanged, so no rule about late writes changes. The leader gets as many requests as before, in fewer packets. |
 | Who stores a blob? | A relayed write would cross the caller's network three times. | The owner, in its own batches. |
-| Does the caller keep anything? | Records and pages are about a sixth of the forwarded bytes, and the caller's copy would be current for 29% of the reads. | Only blobs, and a lossy table of each key's last blob, which the owner then omits. |
+| Does the caller keep anything? | By an estimate, records and pages are a sixth of the forwarded bytes, and the caller's copy would be current for 29% of the reads. | Only blobs, and a lossy table of each key's last blob, which the owner then omits. |
 | Where does a slow owner's share go? | At first to the direct path. On the machines below that was a tenth of the tasks, and the storage nodes flushed 0.14 times per request, about twice the simulation's figure. | To the next two members |
 | Which pool size? | See the counts. | The operator's |
 

@@ -53,24 +53,22 @@ final class GatewayBackends {
             Arena.global(),
             node.getMeters());
     s3Group.forEach(s3Loops::add);
-    int sharedLoopCount = countSharedLoops(s3Loops.size());
+    int sharedLoopCount = Math.ceilDiv(s3Loops.size(), S3_LOOPS_PER_SHARED_LOOP);
     for (EventExecutor executor : EventLoops.createGroup("batch", sharedLoopCount)) {
       RpcLoop loop = node.wrapLoop(new NettyScheduler((EventLoop) executor), policy);
       sharedQueues.add(factory.createSharedQueues(convertLoop(loop)));
     }
   }
 
-  static int countSharedLoops(int s3LoopCount) {
-    return Math.ceilDiv(s3LoopCount, S3_LOOPS_PER_SHARED_LOOP);
-  }
-
-  /** Runs other gateways' tasks on the loops of their connections, one for each shared loop. */
+  /** Runs other gateways' tasks on the loops of their connections. */
   void startPoolServers() {
     Map<EventExecutor, PoolServer> servers = new HashMap<>();
     for (EventExecutor executor : node.getServerLoops()) {
       RpcLoop loop = node.wrapLoop(new NettyScheduler((EventLoop) executor));
       servers.put(
-          executor, factory.createPoolServer(convertLoop(loop), sharedQueues.get(servers.size())));
+          executor,
+          factory.createPoolServer(
+              convertLoop(loop), sharedQueues.get(servers.size() % sharedQueues.size())));
     }
     ThreadLocal<PoolServer> currentServer =
         ThreadLocal.withInitial(() ->

@@ -56,6 +56,9 @@ public final class GatewayNode extends NodeCommand {
    */
   private static final Duration LISTENER_CLOSE_DELAY = Duration.ofSeconds(2);
 
+  /** A request costs its S3 loop over three times the CPU time that it costs its owner. */
+  private static final int S3_LOOPS_PER_POOL_LOOP = 3;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   /** With fewer, a warm-up would delay the nodes on this machine that the gateway waits for. */
@@ -97,8 +100,9 @@ public final class GatewayNode extends NodeCommand {
   @Option(names = "--access-log", description = "Log every S3 request.")
   boolean logsAccess;
 
-  // Off by default until a fleet has shown at which sizes it wins. It costs each request one more
-  // round trip, and cuts the storage nodes' packets and refills (journal/cache-pools.md).
+  // Pools cut the storage nodes' packets and refills. They are off because they cost the gateways
+  // bandwidth and each request a round trip. Turn them on if the calls of many gateways saturate
+  // the metadata nodes (journal/cache-pools.md).
   @Option(
       names = "--pool-size",
       paramLabel = "N",
@@ -126,7 +130,7 @@ public final class GatewayNode extends NodeCommand {
 
   @Override
   int getServerThreadCount() {
-    return GatewayBackends.countSharedLoops(capacity.threadCount);
+    return poolSize == 0 ? 1 : Math.ceilDiv(capacity.threadCount, S3_LOOPS_PER_POOL_LOOP);
   }
 
   @Override
