@@ -14,7 +14,7 @@ Both cases look the same from a gateway: the leader responds later than a follow
 | `PeerLatencies`, as for blobs | It compares with the mean of all calls, which a hot group dominates, and it moves all calls or none. |
 | The latency of confirmations, which all replicas get anyway | They do not queue behind reads. |
 
-The cost is the probes: 1 of 32 refills while the leader takes over 4 ms.
+The cost is the probes: 1 of 32 refills, and at most 20 a second for each group and batch loop, while the leader takes over 4 ms.
 
 ## One validation instead of two
 A follower may have applied a write that the leader has not, and no client may see that. The gateway used to validate again unless it knew of a commit at or after the follower's version, which in a busy group it rarely does.
@@ -31,7 +31,7 @@ Without either condition, the simulation finds a read that goes back: `MARKER_PR
 | The leader takes 18 ms, and the followers 2 | A mean under 4 ms, with one validation for each follower's refill |
 | The leader has recovered | It serves all refills again. |
 | One follower is as slow | The other serves over 85%. |
-| All take 18 ms | The leader serves over 95%. |
+| All take 18 ms | The leader serves 98%. |
 | Twice the load that one replica can serve | A mean under 15 ms |
 
 **The gain on real machines has not been measured.** Writes still wait for a slow leader until it [hands over](slow-leader.md).

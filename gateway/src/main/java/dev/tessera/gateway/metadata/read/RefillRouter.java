@@ -50,6 +50,9 @@ final class RefillRouter {
   private int followerBatchCount;
   private long lastAdjustmentNanos;
 
+  /** Since the last adjustment. */
+  private boolean hasAskedFollower;
+
   RefillRouter(Scheduler scheduler, List<NodeRef> replicasLeaderFirst) {
     this.scheduler = scheduler;
     replicas = List.copyOf(replicasLeaderFirst);
@@ -65,7 +68,10 @@ final class RefillRouter {
       return false;
     }
     shareCredit -= SHARE_UNITS;
-    return true;
+    // A probe can cost a call and a disk read, so a busy group sends only one in each period.
+    boolean isAllowed = followerShare > PROBE_SHARE || !hasAskedFollower;
+    hasAskedFollower = true;
+    return isAllowed;
   }
 
   /**
@@ -98,6 +104,7 @@ final class RefillRouter {
     long periodCount = (nowNanos - lastAdjustmentNanos) / ADJUSTMENT_PERIOD_NANOS;
     if (periodCount > 0 && replicas.size() > 1) {
       lastAdjustmentNanos = nowNanos;
+      hasAskedFollower = false;
       adjustShare(periodCount);
     }
   }

@@ -89,7 +89,9 @@ class FollowerRefillTest extends MockGroup {
     Arrays.fill(latencyMillis, 18);
     readKeys();
     readKeys();
-    assertThat(refillCounts[0]).isGreaterThan(READ_COUNT * 95 / 100);
+    assertThat(refillCounts[1] + refillCounts[2])
+        .as("one in 50 ms")
+        .isBetween(1, READ_COUNT / 50 + 1);
   }
 
   @Test
