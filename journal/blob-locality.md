@@ -39,6 +39,9 @@ In the first run on 96 machines, `readSmallBlobs` only fell to 0.06, and the lea
 
 My first fix compared each load with the peak's mean. That still made 24 moves: the skewed shares of the tail were in the history when the load returned.
 
+With both changes, on other machines, the leaders lacked 13% of the blobs in the last 20 s, and 16% over the whole run. `readSmallBlobs` was at 0.04 to 0.05 calls per request, and a typical read spent 0.3 to 0.6 ms on its blob.
+There were still 29 moves, with 150 MB. The slowest generators preloaded for 16 s longer than the median one, beside the others' main mix, so that skew was real and the total was high. Moving a range's blobs with it is not built.
+
 A tenth of the blobs missed the nodes' caches, at about 200 µs of CPU time each. Independent clusters had the same cost.
 
 ## Disk space
