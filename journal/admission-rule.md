@@ -58,5 +58,5 @@ The window was switched off and on in one running cluster, for three alternating
 The goal is twice the p99 without the noisy user. The hot key meets it, and the listings miss it at about three to four times, because four pages in progress still take about 3 ms at each pass through the loop.
 With two loops on that one core, the loops' utilization was too erratic for the window to settle, and the quiet p99 stayed at about 150 ms.
 
-**What remains.** The window counts requests that wait for the cluster, so it covers neither the bytes of large downloads nor denied requests. When storage is the limit, a quiet user is not shed, but waits in its queues for up to the target.
+[Later changes](fair-sharing.md) address what remained: The window counts requests that wait for the cluster, so it covers neither the bytes of large downloads nor denied requests. When storage is the limit, a quiet user is not shed, but waits in its queues for up to the target.
 A gateway that one user saturates alone still rejects nothing until its connection limit.
