@@ -4,6 +4,7 @@ import dev.tessera.blob.store.BatchKey;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.RetainBlobs;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -14,11 +15,13 @@ import java.util.function.LongSupplier;
  */
 public final class Leases {
   private static final int MAX_RETAINED_BATCHES = 1 << 20;
+  private static final int MAX_GRACE_BATCHES = 1 << 16;
 
   private final LongSupplier clockMillis;
   private final long graceMillis;
   private final long graceDeadlineMillis;
   private final Map<BatchKey, Long> batchDeadlines = new ConcurrentHashMap<>();
+  private final Map<BatchKey, Long> batchGraceDeadlines = new ConcurrentHashMap<>();
   private final Map<Integer, Long> generationDeadlines = new ConcurrentHashMap<>();
   private final Map<Integer, Long> volumeDeadlines = new ConcurrentHashMap<>();
 
@@ -47,8 +50,21 @@ public final class Leases {
     volumeDeadlines.put(volumeId, clockMillis.getAsLong() + graceMillis);
   }
 
+  /** Retains {@code blobs}, whose objects may just have been deleted, until a lease can arrive. */
+  public void startGracePeriod(List<BlobRef> blobs) {
+    long deadlineMillis = clockMillis.getAsLong() + graceMillis;
+    for (BlobRef blob : blobs) {
+      if (batchGraceDeadlines.size() < MAX_GRACE_BATCHES) {
+        batchGraceDeadlines.put(BatchKey.of(blob), deadlineMillis);
+      } else {
+        volumeDeadlines.put(blob.volumeId(), deadlineMillis);
+      }
+    }
+  }
+
   public void expireLeases() {
     long nowMillis = clockMillis.getAsLong();
+    batchGraceDeadlines.values().removeIf(deadline -> deadline < nowMillis);
     batchDeadlines.values().removeIf(deadline -> deadline < nowMillis);
     generationDeadlines.values().removeIf(deadline -> deadline < nowMillis);
     volumeDeadlines.values().removeIf(deadline -> deadline < nowMillis);
@@ -57,6 +73,7 @@ public final class Leases {
   public boolean isRetained(BatchKey key) {
     return isInGracePeriod()
         || batchDeadlines.containsKey(key)
+        || batchGraceDeadlines.containsKey(key)
         || volumeDeadlines.containsKey(key.volumeId());
   }
 

@@ -29,9 +29,9 @@ record StoredReplica(BlobStore store, RepairService repair, Leases leases, Count
   }
 
   @Override
-  public void deleteBlobs(List<BlobRef> blobs, boolean awaitsLeases) {
-    if (awaitsLeases) {
-      blobs.stream().map(BlobRef::volumeId).distinct().forEach(leases::startGracePeriod);
+  public void deleteBlobs(List<BlobRef> blobs, boolean areOrphans) {
+    leases.startGracePeriod(blobs);
+    if (areOrphans) {
       orphanCounter.increment(blobs.size());
     }
     store.getIndex().deleteBlobs(blobs, leases::isRetained);

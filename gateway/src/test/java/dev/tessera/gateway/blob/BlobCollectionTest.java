@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -296,6 +298,60 @@ class BlobCollectionTest extends BlobClusterFixture {
     }
   }
 
+  /** Each audit finds the blobs that wait in a garbage queue, so any deletion can be an orphan. */
+  @Test
+  void aStreamOfOrphansDoesNotKeepOtherDeletedBlobs() throws IOException {
+    FakeGroup group = startClusterWithCollector(1_000);
+    List<BlobRef> blobs = new ArrayList<>();
+    while (blobs.size() < 60) {
+      Set<BlobRef> batch = client.writeBlobs(10).keySet();
+      if (group.commitBlobs(batch)) {
+        blobs.addAll(batch);
+      }
+    }
+    waitUntil(() -> group.minGeneration.get() > blobs.getLast().generation());
+    FaultyNode node = cluster.getNode(1);
+    long totalBytes = sumLengths(blobs);
+    do {
+      assertThat(blobs).as("The blobs that remain until the first is reclaimed").isNotEmpty();
+      double orphanCount = node.getCount("tessera.blob.orphans");
+      group.staleBackReferences.add(blobs.getFirst());
+      group.references.remove(blobs.removeFirst());
+      waitUntil(() -> node.getCount("tessera.blob.orphans") > orphanCount);
+    } while (node.getLiveBytes() >= totalBytes);
+  }
+
+  /** The peer's audit may have found the blob just after the deletion of its object. */
+  @Test
+  void aPeersTombstoneLeavesADownloadTimeForItsLease() throws IOException {
+    Duration gracePeriod = Duration.ofSeconds(3);
+    startCluster(
+        3,
+        new BlobSettings(
+            0,
+            Long.MAX_VALUE,
+            1 << 20,
+            1 << 30,
+            1 << 30,
+            BlobCluster.NEVER_MILLIS,
+            BlobCluster.NEVER_MILLIS,
+            gracePeriod.toMillis()));
+    new FakeGroup(cluster, client);
+    // The cache would still return a small blob.
+    Set<BlobRef> probe = client.writeBlobs(300_000).keySet();
+    Set<BlobRef> deleted = client.writeBlobs(300_000).keySet();
+    client.deleteBlobs(probe, 1, 2, 3);
+    client.awaitStatus(cluster.getNode(2), probe, ReadStatus.DELETED);
+
+    long startNanos = System.nanoTime();
+    client.deleteBlobs(deleted, 1);
+    cluster.getNode(1).stop();
+    cluster.getNode(1).start();
+    client.awaitStatus(cluster.getNode(2), deleted, ReadStatus.DELETED);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(gracePeriod);
+  }
+
   @Test
   void aRoundReadsOnlyNewGenerationsAndOneChunkOfTheAuditUntilARecovery() throws IOException {
     FakeGroup group = startClusterWithCollector(200);
@@ -306,6 +362,9 @@ class BlobCollectionTest extends BlobClusterFixture {
     }
     int generation = group.references.stream().mapToInt(BlobRef::generation).max().orElseThrow();
     waitUntil(() -> group.minGeneration.get() > generation);
+    // A peer's orphan would be copied after the restart, which lowers the watermark.
+    long referencedBytes = sumLengths(group.references);
+    waitUntil(() -> cluster.nodes.stream().allMatch(each -> each.getLiveBytes() == referencedBytes));
     FaultyNode node = cluster.getNode(2);
     waitForRounds(node, 2);
 
