@@ -124,7 +124,7 @@ public final class RepairService {
         .reportBacklog("volumes", digests::countUnbuiltVolumes);
     scheduler
         .scheduleTask("check", 0, SEGMENT_CHECK_INTERVAL_MILLIS, checker::checkSegments)
-        .reportBacklog("segments", checker::getUnverifiedCount);
+        .reportBacklog("segments", this::countUnverifiedSegments);
     scheduler
         .scheduleTask(
             "repair", REPAIR_INTERVAL_MILLIS, REPAIR_INTERVAL_MILLIS, repairer::repairBlobs)
@@ -196,8 +196,12 @@ public final class RepairService {
 
   public int countCorruptBlobs() {
     // In this order, a segment that is verified meanwhile is counted at least once.
-    long count = checker.getUnverifiedCount() + store.getCorruptRecords().countCorrupt();
+    long count = countUnverifiedSegments() + store.getCorruptRecords().countCorrupt();
     return Math.clamp(count + danglingReferences.countLost(), 0, Integer.MAX_VALUE);
+  }
+
+  private long countUnverifiedSegments() {
+    return (long) checker.getUnverifiedCount() + checker.getUnreadCount();
   }
 
   /** Records that the metadata references a blob of {@code volumeId}. */

@@ -314,6 +314,22 @@ public final class BlobIndex implements AutoCloseable {
     applyUpdate(update -> update.segments.put(segmentId, getSegment(segmentId)));
   }
 
+  /** Sets {@link SegmentState#needsVerification}. Call it before the commit of the footer. */
+  void requestVerification(int segmentId) {
+    applyUpdate(update ->
+        update.segments.put(segmentId, getSegment(segmentId).withNeedsVerification(true)));
+  }
+
+  /** Clears {@link SegmentState#needsVerification}, unless compaction has removed the segment. */
+  void markVerified(int segmentId) {
+    applyUpdate(update -> {
+      SegmentState segment = segments.get(segmentId);
+      if (segment != null) {
+        update.segments.put(segmentId, segment.withNeedsVerification(false));
+      }
+    });
+  }
+
   /** Queues a commit. The commits of one segment must arrive in order. */
   void addCommit(Commit commit) {
     countQueuedCommit(commit, 1);
@@ -350,9 +366,14 @@ public final class BlobIndex implements AutoCloseable {
     List<Change> changes = new ArrayList<>();
     scanSegmentContent(segmentId, (key, _) -> changes.add(new Change(key, null)));
     changes.add(new Change(IndexKeys.encodeId(IndexKeys.SEGMENT, segmentId), null));
-    database.write(changes);
-    diskBytes.addAndGet(-getSegment(segmentId).length());
-    segments.remove(segmentId);
+    lock.lock();
+    try {
+      database.write(changes);
+      diskBytes.addAndGet(-getSegment(segmentId).length());
+      segments.remove(segmentId);
+    } finally {
+      lock.unlock();
+    }
   }
 
   /**

@@ -61,7 +61,8 @@ final class IndexUpdate {
               getSegment(id).liveBytes(),
               commit.sealed(),
               commit.footerLength(),
-              commit.volumeId()));
+              commit.volumeId(),
+              getSegment(id).needsVerification()));
       records.addAll(commit.records());
     }
     // In key order, consecutive lookups and insertions share their paths through the database.

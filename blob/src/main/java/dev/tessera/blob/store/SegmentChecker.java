@@ -5,19 +5,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compares the length of each segment file with the index, and verifies the records of a segment
- * that differs. Of the other segments it reads two blocks, once after the start.
+ * that differs or that was indexed from its footer. Of the other segments it reads two blocks, once
+ * after the start.
  */
 public final class SegmentChecker {
+  /** Bounds the time for which one call verifies the segments that were indexed from footers. */
+  private static final long MAX_READ_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private static final Logger LOG = LoggerFactory.getLogger(SegmentChecker.class);
 
   private final BlobStore store;
   private final Set<Integer> unverifiedIds = ConcurrentHashMap.newKeySet();
+
+  /** The segments with {@link SegmentState#needsVerification}. */
+  private final Set<Integer> unreadIds = ConcurrentHashMap.newKeySet();
 
   /** The file length at which each differing segment was verified, by segment ID. */
   private final Map<Integer, Long> verifiedLengths = new HashMap<>();
@@ -28,6 +36,9 @@ public final class SegmentChecker {
   /** Compares the lengths, so that {@link #getUnverifiedCount} is valid from the first report. */
   public SegmentChecker(BlobStore store) {
     this.store = store;
+    store.getIndex().listSegments().stream()
+        .filter(SegmentState::needsVerification)
+        .forEach(segment -> unreadIds.add(segment.id()));
     compareLengths();
     if (store.hasLostOpenSegment() || store.getCorruptRecords().countCorrupt() > 0) {
       faultCount.incrementAndGet();
@@ -47,10 +58,21 @@ public final class SegmentChecker {
     return unverifiedIds.size();
   }
 
-  /** Marks the corrupt records of all differing segments. Call it from one thread. */
+  /**
+   * Returns the number of segments whose records only a footer has confirmed. They need not delay a
+   * move, because the new replica verifies each blob that it copies. Thread-safe.
+   */
+  public int getUnreadCount() {
+    return unreadIds.size();
+  }
+
+  /**
+   * Marks the corrupt records of all differing segments, and of some unread ones. Call it from one
+   * thread.
+   */
   public void checkSegments() throws InterruptedException {
     compareLengths();
-    if (endsChecked && unverifiedIds.isEmpty()) {
+    if (endsChecked && unverifiedIds.isEmpty() && unreadIds.isEmpty()) {
       return;
     }
     SegmentReader reader = new SegmentReader(store);
@@ -60,6 +82,19 @@ public final class SegmentChecker {
     if (!endsChecked) {
       checkEnds(reader);
       endsChecked = true;
+    }
+    verifyUnreadSegments(reader);
+  }
+
+  private void verifyUnreadSegments(SegmentReader reader) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    for (int segmentId : List.copyOf(unreadIds)) {
+      reader.readSegment(segmentId, (_, _) -> true);
+      store.getIndex().markVerified(segmentId);
+      unreadIds.remove(segmentId);
+      if (System.nanoTime() - startNanos >= MAX_READ_NANOS) {
+        return;
+      }
     }
   }
 

@@ -65,7 +65,10 @@ final class SegmentRecovery {
     return !missing.isEmpty();
   }
 
-  /** Indexes and seals a segment from its footer. Returns false if it has no intact one. */
+  /**
+   * Indexes and seals a segment from its footer, and leaves its records to the {@link
+   * SegmentChecker}. Returns false if it has no intact footer.
+   */
   private boolean indexFooter(int segmentId) throws InterruptedException {
     SegmentFooter footer = reader.readFooter(segmentId);
     int indexedLength = store.getIndex().getSegment(segmentId).length();
@@ -78,6 +81,7 @@ final class SegmentRecovery {
             footer.records().stream()
                 .filter(record -> record.location().offset() >= indexedLength)
                 .toList());
+    store.getIndex().requestVerification(segmentId);
     indexCommit(
         new Commit(
             segmentId, indexedLength, length, true, records, footer.length(), footer.volumeId()));

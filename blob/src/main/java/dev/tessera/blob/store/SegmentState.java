@@ -8,18 +8,30 @@ package dev.tessera.blob.store;
  * @param sealed whether nothing follows {@code length}, so that recovery skips the segment
  * @param footerLength the length of the {@link SegmentFooter}, or 0 without one
  * @param volumeId the volume of all its records, or {@link #SHARED}
+ * @param needsVerification whether its records were indexed from the footer and not read since
  */
 public record SegmentState(
-    int id, int length, int liveBytes, boolean sealed, int footerLength, int volumeId) {
+    int id,
+    int length,
+    int liveBytes,
+    boolean sealed,
+    int footerLength,
+    int volumeId,
+    boolean needsVerification) {
   /** The {@code volumeId} of a segment that may hold records of any volume. */
   static final int SHARED = 0;
 
   static SegmentState createEmpty(int id) {
-    return new SegmentState(id, 0, 0, false, 0, SHARED);
+    return new SegmentState(id, 0, 0, false, 0, SHARED, false);
   }
 
   SegmentState withLiveBytes(int byteCount) {
-    return new SegmentState(id, length, byteCount, sealed, footerLength, volumeId);
+    return new SegmentState(
+        id, length, byteCount, sealed, footerLength, volumeId, needsVerification);
+  }
+
+  SegmentState withNeedsVerification(boolean isNeeded) {
+    return new SegmentState(id, length, liveBytes, sealed, footerLength, volumeId, isNeeded);
   }
 
   /** Returns the bytes that a copy of the live records would not need. */

@@ -184,8 +184,7 @@ class SegmentRecoveryTest {
         target.offset(),
         random);
 
-    boolean needsScrubber =
-        (usesFooters() || indexState != IndexState.DELETED) && !changesLength(fault);
+    boolean needsScrubber = indexState != IndexState.DELETED && !changesLength(fault);
     for (int start = 0; start < 2; start++) {
       try (BlobStore store = openStore(image)) {
         if (start == 0) {

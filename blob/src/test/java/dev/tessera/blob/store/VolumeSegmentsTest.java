@@ -174,7 +174,7 @@ class VolumeSegmentsTest extends BlobStoreFixture {
   }
 
   @Test
-  void rebuildsTheIndexWithoutReadingRecords() throws IOException {
+  void rebuildsTheIndexWithoutReadingRecordsAndVerifiesThemLater() throws Exception {
     List<BlobRef> blobs = new ArrayList<>(writeToVolumes(true, 3, 30));
     blobs.addAll(writeToVolumes(false, 3, 60));
     reopenStore(true);
@@ -182,6 +182,13 @@ class VolumeSegmentsTest extends BlobStoreFixture {
     reopenStore(false);
     // Only the scan of records opens a segment through the page cache.
     assertThat(files.readChannels).isEmpty();
+
+    reopenStore(true);
+    SegmentChecker checker = new SegmentChecker(store);
+    assertThat(checker.getUnreadCount()).isEqualTo(expected.size());
+    checker.checkSegments();
+    assertThat(checker.getUnreadCount()).isZero();
+    reopenStore(true);
     assertThat(store.getIndex().listSegments()).containsExactlyInAnyOrderElementsOf(expected);
     assertStatus(blobs, ReadStatus.FOUND);
   }

@@ -106,7 +106,7 @@ public record Diagnosis(Health health, List<String> advice) {
               && node.groupCount() + node.volumeCount() > 0;
       if (node.health() == NodeHealth.LIVE && node.corruptBlobCount() > 0) {
         advice.add(
-            "%s has %d corrupt or missing blobs, which it copies from other replicas. Check its disk."
+            "%s has %d corrupt or missing blobs or unverified segments. It copies such blobs from other replicas. Check its disk."
                 .formatted(node.info().name(), node.corruptBlobCount()));
       }
       if (holdsReplicas && node.health() != NodeHealth.LIVE) {

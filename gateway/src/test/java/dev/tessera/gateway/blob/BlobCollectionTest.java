@@ -364,7 +364,8 @@ class BlobCollectionTest extends BlobClusterFixture {
     waitUntil(() -> group.minGeneration.get() > generation);
     // A peer's orphan would be copied after the restart, which lowers the watermark.
     long referencedBytes = sumLengths(group.references);
-    waitUntil(() -> cluster.nodes.stream().allMatch(each -> each.getLiveBytes() == referencedBytes));
+    waitUntil(
+        () -> cluster.nodes.stream().allMatch(each -> each.getLiveBytes() == referencedBytes));
     FaultyNode node = cluster.getNode(2);
     waitForRounds(node, 2);
 

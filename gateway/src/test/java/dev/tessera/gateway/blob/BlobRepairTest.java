@@ -5,6 +5,7 @@ import static dev.tessera.gateway.blob.BlobCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.protocol.cluster.ClusterMap;
 import java.io.IOException;
@@ -44,6 +45,30 @@ class BlobRepairTest extends BlobClusterFixture {
     assertThat(cluster.getNode(1).getReport().repairedBytes()).isEqualTo(repairedBytes);
     // A node that has just started keeps deleted blobs readable for its grace period.
     client.awaitStatus(cluster.getNode(3), deleted.keySet(), ReadStatus.DELETED);
+  }
+
+  @Test
+  void aNodeWithARebuiltIndexReportsCorruptBlobsUntilAllAreIntact() throws IOException {
+    startCluster(3);
+    int[] lengths = new int[40];
+    Arrays.fill(lengths, 20_000);
+    var contents = client.writeBlobs(lengths);
+    FaultyNode node = cluster.getNode(3);
+    waitUntil(() -> node.isSynced(1));
+    node.stop();
+    for (Path segment : node.listSegments()) {
+      // The footer and the first and last records stay intact.
+      byte[] bytes = Files.readAllBytes(segment);
+      Arrays.fill(bytes, bytes.length / 2, bytes.length / 2 + 100, (byte) 0);
+      Files.write(segment, bytes);
+    }
+    DurableFiles.deleteDirectory(node.directory.resolve("index"));
+
+    node.start();
+    waitUntil(() -> node.isSynced(1) && node.getReport().corruptBlobCount() == 0);
+
+    assertThat(node.getCount("tessera.blob.corruptions")).isPositive();
+    cluster.assertStoredOn(node, contents);
   }
 
   @Test

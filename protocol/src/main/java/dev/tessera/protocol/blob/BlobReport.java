@@ -9,7 +9,8 @@ import java.util.List;
  * @param diskBytes the size of the segment files, garbage included
  * @param repairedBytes bytes copied from other replicas since the process started
  * @param corruptBlobCount blobs that failed verification and are not repaired yet. A missing or
- *     incomplete segment counts as one until its records have been verified
+ *     incomplete segment counts as one until its records have been verified, and so does one that
+ *     was indexed from its footer
  */
 public record BlobReport(
     long capacityBytes,
@@ -25,9 +26,10 @@ public record BlobReport(
    *
    * @param unsyncedPeers the node IDs of the other replicas of {@code membershipVersion} that may
    *     hold acknowledged blobs which this node has not copied yet
-   * @param corruptCount like {@link BlobReport#corruptBlobCount}, for this volume. It is one higher
-   *     until the node has ruled out that an outgoing replica holds a blob that it has lost itself,
-   *     and until it has checked the references after a group restart
+   * @param corruptCount like {@link BlobReport#corruptBlobCount}, for this volume, and without the
+   *     segments that were indexed from footers. It is one higher until the node has ruled out that
+   *     an outgoing replica holds a blob that it has lost itself, and until it has checked the
+   *     references after a group restart
    * @param lostCount the corrupt blobs of which no live replica has an intact copy, and the deleted
    *     blobs that are still referenced
    */
