@@ -20,6 +20,8 @@ public final class RangeEstimator {
   private static final long MAX_COUNTED_STORED_BYTES = 32 << 20;
   private static final int SAMPLE_COUNT = 16;
   private static final int PAGES_PER_SAMPLE = 2;
+  private static final int MAX_SIZE_CHANGE_PERCENT = 3;
+  private static final int MAX_ATTEMPT_COUNT = 3;
 
   /** The totals of the keys before {@code end}. */
   private record Pages(long objectCount, long objectBytes, ObjectKey end) {}
@@ -38,24 +40,34 @@ public final class RangeEstimator {
       return new RangeUsage(first.objectCount(), first.objectBytes(), /* isExact= */ true);
     }
     KeyRange rest = new KeyRange(first.end(), range.end());
-    long restBytes = RangeRows.estimateSize(store, rest);
-    long objectCount = 0;
-    long objectBytes = 0;
-    long sampledBytes = 0;
+    for (int attempt = 1; ; attempt++) {
+      long restBytes = RangeRows.estimateSize(store, rest);
+      RangeUsage usage = extrapolateSamples(store, view, first, rest, restBytes);
+      // A flush or a compaction can halve the stored bytes between two samples.
+      long changedBytes = Math.abs(RangeRows.estimateSize(store, rest) - restBytes);
+      if (changedBytes <= restBytes * MAX_SIZE_CHANGE_PERCENT / 100
+          || attempt == MAX_ATTEMPT_COUNT) {
+        return usage;
+      }
+    }
+  }
+
+  private static RangeUsage extrapolateSamples(
+      KeyValueStore store, KeyValueView view, Pages first, KeyRange rest, long restBytes) {
+    double objectCount = first.objectCount();
+    double objectBytes = first.objectBytes();
     for (int index = 0; index < SAMPLE_COUNT; index++) {
       long tailBytes = restBytes * (2L * index + 1) / (2 * SAMPLE_COUNT);
       KeyRange tail = SizeSplit.findTail(store, rest, tailBytes, restBytes / (8 * SAMPLE_COUNT));
       Pages sample = readPages(view, tail, PAGES_PER_SAMPLE);
-      objectCount += sample.objectCount();
-      objectBytes += sample.objectBytes();
-      sampledBytes += RangeRows.estimateSize(store, new KeyRange(tail.start(), sample.end()));
+      long sampleBytes = RangeRows.estimateSize(store, new KeyRange(tail.start(), sample.end()));
+      // Each sample stands for an equal part of the stored bytes, however well its rows compress.
+      // Both sizes include replaced and deleted rows.
+      double factor = sampleBytes == 0 ? 1 : (double) restBytes / SAMPLE_COUNT / sampleBytes;
+      objectCount += factor * sample.objectCount();
+      objectBytes += factor * sample.objectBytes();
     }
-    // The stored bytes of the samples and of the rest both include replaced and deleted rows.
-    double factor = sampledBytes == 0 ? 1 : (double) restBytes / sampledBytes;
-    return new RangeUsage(
-        first.objectCount() + Math.round(factor * objectCount),
-        first.objectBytes() + Math.round(factor * objectBytes),
-        /* isExact= */ false);
+    return new RangeUsage(Math.round(objectCount), Math.round(objectBytes), /* isExact= */ false);
   }
 
   private static Pages readPages(KeyValueView view, KeyRange range, int maxPageCount) {
