@@ -223,8 +223,7 @@ public final class WriteFence {
     // That is the entry of another mutation of the request, or of a copy of it.
     boolean isOwnEntry = laterNanos == arrival.nanos();
     return (laterNanos > maxArrivalNanos && !isOwnEntry)
-            || unknownNanos
-                > arrivalNanos + Arrival.TOLERANCE_NANOS + 1_000_000L * arrival.processingMillis()
+            || unknownNanos > maxArrivalNanos + 1_000_000L * arrival.processingMillis()
             || isInFuture
             || wasOverwrittenUnread
         ? Decision.OVERTAKEN
