@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.tessera.disk.InMemoryKeyValueStore;
 import dev.tessera.disk.WriteSet;
 import dev.tessera.metadata.state.RangeRows;
+import dev.tessera.metadata.state.row.BucketFence;
+import dev.tessera.metadata.state.tenant.TenantBoundaries;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.BucketSettings;
+import dev.tessera.protocol.tenant.TenantSettings;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +74,41 @@ class RangeSelectorTest {
     store.write(rows, 2);
 
     assertThat(createSizeSelector(List.of()).selectRange(List.of(KeyRange.ALL))).isEmpty();
+  }
+
+  @Test
+  void dividesNoTenantByLoadOrBySize() {
+    List<ObjectKey> readKeys =
+        IntStream.range(0, 3_000)
+            .mapToObj(index -> createKey((index % 10 < 7 ? "zy/" : "zz/") + index * 7 % 1_000))
+            .toList();
+    MoveEffect overloaded =
+        new MoveEffect(
+            List.of(
+                MoveEffect.Change.of(2, new Load(-2, 0)), MoveEffect.Change.of(0, new Load(2, 0))));
+    RangeSelector byLoad =
+        new RangeSelector(
+            new PlannedMove(1, 2, List.of(), PlannedMove.Reason.LOAD, overloaded, 0),
+            new KeyDistribution(readKeys, List.of()),
+            store,
+            0);
+    WriteSet rows = new WriteSet();
+    IntStream.range(100, 400)
+        .forEach(number ->
+            rows.put(createRowKey((number < 340 ? "zy/" : "zz/") + number), new byte[10_000]));
+    rows.put(
+        BucketFence.getRow(9),
+        BucketFence.CODEC.encode(
+            new BucketFence(
+                0, false, BucketSettings.INITIAL.withTenants(new TenantSettings(1, null, 1)))));
+    store.write(rows, 2);
+
+    for (RangeSelector selector : List.of(byLoad, createSizeSelector(List.of()))) {
+      assertThat(selector.selectRange(List.of(KeyRange.ALL)).orElseThrow())
+          .satisfies(range ->
+              assertThat(TenantBoundaries.alignRange(store, range, List.of(KeyRange.ALL)))
+                  .isEqualTo(range));
+    }
   }
 
   private static byte[] createRowKey(String name) {
