@@ -3,7 +3,8 @@
 **Problem.** On 96 machines, one cluster served 54% of what eight independent clusters served ([the table](time-after-shared-queues.md)). Its hit rate was 34% against 72%, each storage node answered 32 gateways instead of 4,
 and storage cost 104 µs per request against 47. The hypothesis was that storage is expensive because of that fan-in.
 
-**Result.** Pools cut the fan-in and double the hit rate, as designed. They still lost on those machines, because the hypothesis was mostly wrong, and because the limit there is the gateways' network. They are off by default.
+**Result.** Pools cut the fan-in and raise the hit rate, as designed. With 32 gateways they still lose 17 to 19% of the peak, because that hypothesis was mostly wrong there, and the limit is the gateways' network.
+With 96 gateways, storage is the limit, and they gain 10 to 19%. So they form by themselves from 64 gateways. That threshold is the midpoint of the two measured counts.
 
 ## Design
 
@@ -17,7 +18,7 @@ and storage cost 104 µs per request against 47. The hypothesis was that storage
 | Who stores a blob? | A relayed write would cross the caller's network three times. | The owner, in its own batches. |
 | Does the caller keep anything? | By an estimate, records and pages are a sixth of the forwarded bytes, and the caller's copy would be current for 29% of the reads. | Only blobs, and a lossy table of each key's last blob, which the owner then omits. |
 | Where does a slow owner's share go? | At first to the direct path. On the machines below that was a tenth of the tasks, and the storage nodes flushed 0.14 times per request, about twice the simulation's figure. | To the next two members |
-| Which pool size? | See the counts. | The operator's |
+| Which pool size? | The counts favor 4 to 8. With 96 gateways, 8 and 16 were about equal at the peak, and 16 had the lower tails and storage cost. | 16 |
 
 Not built: carrying both directions between two members in one call would halve their packets, but those are under 4% of a gateway's segments.
 
@@ -57,5 +58,38 @@ The machines and load of [the table](time-after-shared-queues.md), with a bucket
 - **The count of packets misled.** The simulation's packets have no size. A real network sends a segment for every 1.4 KB, and these machines' user-space tunnel costs by the byte too.
   A pool sends most small objects through one more gateway, so gateways sent 28% more segments, and their tunnels were the limit. The storage machines were half idle.
 - **Fan-in is a small part of the storage nodes' cost.** With 40% fewer flushes and 38% fewer misses, they got no cheaper at the peak. The independent clusters apply a quarter of the Raft entries per request, because their writes meet in fewer groups. No pool changes that.
-- **A forwarded read waits for three flushes:** the caller's, the owner's, and the next call. At 200,000/s each was 6 ms apart, which with two round trips explains its 19.7 ms. A pool's delay was halved after this run.
+- **A forwarded read waits for three flushes:** the caller's, the owner's, and the next call. At 200,000/s each was 6 ms apart, which with two round trips explains its 19.7 ms.
 - Pools saved storage 20% only at light load, where the direct batches have one item.
+
+A second run, of 2c94e967, tried pools of 4 with substitutes and with half the delay, which should have shortened those three waits:
+
+| | No pools | Pools of 4, half the delay |
+|---|--:|--:|
+| Peak, requests/s | 500,000 | 414,000 |
+| Metadata hit rate | 29% | 44% |
+| Gateway and storage CPU time per request, µs | 84 and 80 | 100 and 102 |
+| Storage flushes per request | 0.23 | 0.26 |
+| Typical read in a gateway at the peak, ms | 24 | 40 |
+| Tasks per request that went to a substitute; directly | | 0.10; 0.02 |
+
+The read was no shorter, probably because it queues in the saturated tunnels, and storage lost its saving of packets. So the delay now counts all connections again, up to 16. The substitutes kept the tasks in the pool; their own gain was not measured.
+
+## With 96 gateways
+
+The same build and 24 storage nodes, with 1,536 requests in flight on each generator. The variants ran once, in this order, and both pools had half the delay. That of 16 is the one that it has now.
+
+| | No pools | Pools of 8 | Pools of 16 |
+|---|--:|--:|--:|
+| Peak before and after the open loop, requests/s | 475,000; 531,000 | 471,000; 631,000 | 560,000; 585,000 |
+| Read p50; p99 at 400,000/s, ms | 47; 2,228 | 29; 266 | 29; 125 |
+| Write p50; p99 there | 154; 2,523 | 84; 377 | 76; 236 |
+| Metadata hit rate there | 10% | 35% | 45% |
+| Storage CPU time per request there, µs | 135 | 137 | 119 |
+| Storage flushes per request there | 0.57 | 0.42 | 0.26 |
+
+The storage machines were only a fifth idle at the peak. The gateways' CPU time was not collected.
+
+## Faults
+
+Two scenarios of the simulation have a pool, with six mutants. 1,116 further seeds of each had no violation.
+`tessera chaos` paused and killed gateways and leaders under a closed loop of 900 connections, while a pool of three forwarded about 300,000 reads: none of 562,518 requests failed or was wrong.

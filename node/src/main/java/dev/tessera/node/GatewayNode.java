@@ -100,14 +100,12 @@ public final class GatewayNode extends NodeCommand {
   @Option(names = "--access-log", description = "Log every S3 request.")
   boolean logsAccess;
 
-  // Pools cut the storage nodes' packets and refills. They are off because they cost the gateways
-  // bandwidth and each request a round trip. Turn them on if the calls of many gateways saturate
-  // the metadata nodes (journal/cache-pools.md).
   @Option(
       names = "--pool-size",
       paramLabel = "N",
-      description = "Gateways that share their caches and storage connections; 0 for none.")
-  int poolSize;
+      description =
+          "Gateways that share their caches and storage connections; 0 for none. Default: 16 in a cluster with 64 gateways or more, and otherwise 0.")
+  @Nullable Integer poolSize;
 
   @Mixin CapacityOptions capacity = new CapacityOptions();
 
@@ -118,7 +116,7 @@ public final class GatewayNode extends NodeCommand {
   @Override
   void validateSettings(CommandSpec commandSpec, Node.Description description) {
     capacity.validateOptions(commandSpec);
-    if (poolSize < 0) {
+    if (poolSize != null && poolSize < 0) {
       throw new ParameterException(
           commandSpec.commandLine(), "pool-size=" + poolSize + " must not be negative");
     }
@@ -130,7 +128,11 @@ public final class GatewayNode extends NodeCommand {
 
   @Override
   int getServerThreadCount() {
-    return poolSize == 0 ? 1 : Math.ceilDiv(capacity.threadCount, S3_LOOPS_PER_POOL_LOOP);
+    return getPoolSize() == 0 ? 1 : Math.ceilDiv(capacity.threadCount, S3_LOOPS_PER_POOL_LOOP);
+  }
+
+  private int getPoolSize() {
+    return poolSize == null ? PoolMembership.AUTOMATIC_SIZE : poolSize;
   }
 
   @Override
@@ -154,7 +156,7 @@ public final class GatewayNode extends NodeCommand {
             () -> createdGateway.thenCompose(Gateway::closeAllConnections));
     directory.setFreezeListener(coordinator::expireKeyLease);
     AdaptiveBatchPolicy policy = new AdaptiveBatchPolicy();
-    PoolMembership pool = new PoolMembership(coordinator::getMap, self.address(), poolSize);
+    PoolMembership pool = new PoolMembership(coordinator::getMap, self.address(), getPoolSize());
     Gauge.builder("tessera.pool.members", pool::countMembers).register(node.getMeters());
     policy.start(
         controlLoop.scheduler(), () -> pool.countPeers(directory.countPeers()), node.getMeters());

@@ -5,8 +5,18 @@ import java.util.function.Supplier;
 
 /** Follows the cluster map with the pool of one gateway. Thread-safe. */
 public final class PoolMembership {
-  /** See {@link #countPeers}. The property is for experiments. */
-  private static final int PEER_PERCENT = Integer.getInteger("tessera.pool.peerPercent", 50);
+  /** Selects the pool size by the number of gateways. */
+  public static final int AUTOMATIC_SIZE = -1;
+
+  // Pools of 16 raised the peak of 96 gateways, and smaller ones lowered that of 32
+  // (journal/cache-pools.md). The gap between the two counts keeps one gateway's arrival or
+  // departure from switching them repeatedly.
+  private static final int AUTOMATIC_POOL_SIZE = 16;
+  private static final int MIN_GATEWAY_COUNT_TO_FORM = 64;
+  private static final int MIN_GATEWAY_COUNT_TO_KEEP = 56;
+
+  /** A forwarded task waits for three flushes, so more connections do not lengthen the delay. */
+  private static final int MAX_COUNTED_PEER_COUNT = 16;
 
   private record Snapshot(long mapVersion, PoolLayout layout) {}
 
@@ -15,7 +25,10 @@ public final class PoolMembership {
   private final int poolSize;
   private volatile Snapshot snapshot = new Snapshot(-1, PoolLayout.NONE);
 
-  /** With a {@code poolSize} below 2, the gateway forwards nothing. It may still be an owner. */
+  /**
+   * {@code poolSize} may be {@link #AUTOMATIC_SIZE}. With 0 or 1, the gateway forwards nothing. It
+   * may still be an owner.
+   */
   public PoolMembership(Supplier<ClusterMap> clusterMap, String selfAddress, int poolSize) {
     this.clusterMap = clusterMap;
     this.selfAddress = selfAddress;
@@ -28,27 +41,38 @@ public final class PoolMembership {
   }
 
   /**
-   * Returns the number of peers from which the batch delay is derived. A member has a connection to
-   * and from each other member, and to its share of the cluster's {@code clusterPeerCount} replicas
-   * and witnesses. A forwarded task waits for about twice as many flushes as a direct one, so only
-   * a part of them counts.
+   * Returns the connections that a busy gateway uses in each flush: one to and one from each other
+   * member, and its share of the cluster's {@code clusterPeerCount} replicas and witnesses, up to a
+   * limit.
    */
   public int countPeers(int clusterPeerCount) {
     int memberCount = countMembers();
-    if (memberCount == 0) {
-      return clusterPeerCount;
-    }
-    int connectionCount = 2 * (memberCount - 1) + Math.ceilDiv(clusterPeerCount, memberCount);
-    return Math.ceilDiv(connectionCount * PEER_PERCENT, 100);
+    return memberCount == 0
+        ? clusterPeerCount
+        : Math.min(
+            MAX_COUNTED_PEER_COUNT,
+            2 * (memberCount - 1) + Math.ceilDiv(clusterPeerCount, memberCount));
   }
 
   PoolLayout getLayout() {
     ClusterMap map = clusterMap.get();
     Snapshot current = snapshot;
     if (current.mapVersion() != map.version()) {
-      current = new Snapshot(map.version(), PoolLayout.create(map, selfAddress, poolSize));
+      current =
+          new Snapshot(
+              map.version(),
+              PoolLayout.create(map, selfAddress, selectPoolSize(map, current.layout())));
       snapshot = current;
     }
     return current.layout();
+  }
+
+  private int selectPoolSize(ClusterMap map, PoolLayout previous) {
+    if (poolSize != AUTOMATIC_SIZE) {
+      return poolSize;
+    }
+    int minGatewayCount =
+        previous.getMemberCount() > 0 ? MIN_GATEWAY_COUNT_TO_KEEP : MIN_GATEWAY_COUNT_TO_FORM;
+    return PoolLayout.listGateways(map).size() >= minGatewayCount ? AUTOMATIC_POOL_SIZE : 0;
   }
 }

@@ -14,8 +14,8 @@ import java.util.random.RandomGenerator;
 
 /** The queues to the other members of the pool on one shared {@link BatchLoop}. Thread-safe. */
 public final class PoolQueues {
-  /** An exchange is not overdue before this time. The property is for experiments. */
-  private static final long MIN_HEDGE_MILLIS = Long.getLong("tessera.pool.hedgeMillis", 50);
+  /** An exchange is not overdue before this time. */
+  private static final long MIN_HEDGE_MILLIS = 50;
 
   final PoolMembership membership;
   final OwnerChannel.Context context;

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +94,28 @@ class PoolLayoutTest {
     assertThat(PoolLayout.create(map, address, 0).getMemberCount()).isZero();
     assertThat(PoolLayout.create(old, address, 8).getMemberCount()).isZero();
     assertThat(PoolLayout.create(map, "unregistered:1", 8).getMemberCount()).isZero();
+  }
+
+  @Test
+  void formsPoolsByItselfOnlyAmongManyGateways() {
+    AtomicReference<ClusterMap> map = new AtomicReference<>();
+    PoolMembership automatic =
+        new PoolMembership(map::get, "zone0-00:1", PoolMembership.AUTOMATIC_SIZE);
+    PoolMembership disabled = new PoolMembership(map::get, "zone0-00:1", 0);
+    List<Integer> memberCounts = new ArrayList<>();
+    for (int gatewayCount : new int[] {32, 63, 64, 96, 56, 55, 63}) {
+      map.set(
+          new ClusterMap(
+              memberCounts.size() + 1,
+              createGateways(gatewayCount, 1),
+              createMap(List.of()).groups(),
+              List.of(),
+              PoolRpc.WIRE_VERSION));
+      memberCounts.add(automatic.countMembers());
+      assertThat(disabled.countMembers()).isZero();
+    }
+
+    assertThat(memberCounts).containsExactly(0, 0, 16, 16, 14, 0, 0);
   }
 
   private static String findOwner(PoolLayout layout, int groupId, int prefix) {
