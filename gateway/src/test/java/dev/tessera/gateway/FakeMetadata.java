@@ -105,6 +105,9 @@ final class FakeMetadata {
   volatile Runnable afterNextRead;
   volatile Runnable afterNextWrite;
 
+  /** Runs after each query has been evaluated. */
+  volatile Consumer<Query> afterQuery = _ -> {};
+
   /**
    * Runs while a deletion is delayed, which then polls its connection again, as after a stale
    * stamp.
@@ -187,6 +190,7 @@ final class FakeMetadata {
               if (result instanceof QueryResult.BucketClosed) {
                 throw new BucketClosedException(query.getStart().getBucketId());
               }
+              afterQuery.accept(query);
               Runnable action = afterNextRead;
               if (action != null
                   && (query instanceof Query.GetObject || query instanceof Query.GetVersion)) {

@@ -6,11 +6,14 @@ import static org.awaitility.Awaitility.await;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.object.LostDates;
 import dev.tessera.rpc.WireVersions;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,6 +192,41 @@ class TenantTest extends GatewayFixture {
     assertThat(getOutcome(request.substring(0, request.length() - MIB)))
         .isEqualTo("403 QuotaExceeded");
     assertThat(listTexts(read("usage" + ALICE), "NoncurrentBytes")).containsExactly("0");
+  }
+
+  /** The PUT fits into the quota both before and after the deletion. */
+  @Test
+  void acceptsALargeReplacementOfAnObjectThatIsDeletedDuringTheEarlyCheck() throws IOException {
+    enableTenants(MIB);
+    put("u/alice/a", "x".repeat(MIB));
+    Mutation deletion = new Mutation.DeleteObject(createKey("u/alice/a"), Condition.NONE);
+    AtomicBoolean isDeleted = new AtomicBoolean();
+    metadata.afterQuery =
+        query -> {
+          if (!(query instanceof Query.GetSettings) && !isDeleted.getAndSet(true)) {
+            metadata.applyMutation(deletion);
+          }
+        };
+
+    assertThat(getOutcome(sign("PUT", "/photos/u/alice/a", "y".repeat(MIB / 2)))).isEqualTo("200");
+    assertThat(isDeleted).isTrue();
+  }
+
+  @Test
+  void refusesALargePartBeforeItsBodyUnlessItReplacesOne() throws IOException {
+    enableTenants(MIB);
+    String path =
+        "/photos/u/alice/a?uploadId="
+            + s3.createMultipartUpload(request -> request.bucket(BUCKET).key("u/alice/a"))
+                .uploadId()
+            + "&partNumber=";
+    String body = "x".repeat(MIB);
+    assertThat(getOutcome(sign("PUT", path + 1, body))).isEqualTo("200");
+    assertThat(getOutcome(sign("PUT", path + 1, body.substring(1)))).isEqualTo("200");
+    String request = sign("PUT", path + 2, body);
+
+    assertThat(getOutcome(request.substring(0, request.length() - MIB)))
+        .isEqualTo("403 QuotaExceeded");
   }
 
   @Test

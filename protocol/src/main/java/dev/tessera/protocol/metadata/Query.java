@@ -210,4 +210,31 @@ public sealed interface Query {
           : this;
     }
   }
+
+  /**
+   * Whether the quota of its tenant has room for {@code byteCount} bytes at {@code key}. The usage
+   * and the replaced size must come from one snapshot. The result is {@link
+   * QueryResult.QuotaCheck}. Needs wire version 4.
+   *
+   * @param uploadId null for an object; otherwise the bytes are its part {@code partNumber}
+   */
+  @Tag(11)
+  record CheckQuota(ObjectKey key, @Nullable String uploadId, int partNumber, long byteCount)
+      implements Scan {
+    /** Returns the bucket, because the default quota is one of its settings. */
+    @Override
+    public ObjectKey prefix() {
+      return ObjectKey.of(key.getBucketId(), "");
+    }
+
+    @Override
+    public KeyRange range() {
+      return KeyRange.ofKey(key);
+    }
+
+    @Override
+    public Query clipTo(ObjectKey end) {
+      return this;
+    }
+  }
 }

@@ -39,7 +39,14 @@ public sealed interface QueryResult {
           segment.entries().stream()
               .mapToLong(entry -> ENTRY_BYTES + entry.tenant().bytes().length)
               .sum();
-      case Absent _, BucketClosed _, WrongRange _, LastChange _, Uncounted _, ChangesExpired _ -> 0;
+      case Absent _,
+          BucketClosed _,
+          WrongRange _,
+          LastChange _,
+          Uncounted _,
+          ChangesExpired _,
+          QuotaCheck _ ->
+          0;
     };
   }
 
@@ -112,4 +119,8 @@ public sealed interface QueryResult {
   /** Some of the changes after the position are purged, or were lost in a forced recovery. */
   @Tag(13)
   record ChangesExpired() implements QueryResult {}
+
+  /** {@code isExceeded} is false if the key has no counted tenant. */
+  @Tag(14)
+  record QuotaCheck(boolean isExceeded) implements QueryResult {}
 }

@@ -102,6 +102,9 @@ public final class QueryEvaluator {
       case Query.GetLastChange get -> createTenantQueries(fence).getLastChange(get);
       case Query.ListChanges list -> createTenantQueries(fence).listChanges(list);
       case Query.ListUsage list -> createTenantQueries(fence).listUsage(list);
+      case Query.CheckQuota check ->
+          createTenantQueries(fence)
+              .checkQuota(check.key(), check.byteCount() - readReplacedBytes(check));
       case Query.ListUploads list ->
           new QueryResult.UploadSegment(
               listUploads(view, list.range(), list.afterUploadId(), list.maxEntries()),
@@ -111,6 +114,26 @@ public final class QueryEvaluator {
 
   private TenantQueries createTenantQueries(BucketFence fence) {
     return new TenantQueries(view, record, fence.getSettings().tenants());
+  }
+
+  /** Returns at least the size of what the write of {@code query} would replace. */
+  private long readReplacedBytes(Query.CheckQuota query) {
+    ObjectKey key = query.key();
+    if (query.uploadId() != null) {
+      if (view.get(RowKeys.getUploadRow(key, query.uploadId())) == null) {
+        return query.byteCount();
+      }
+      byte[] part = view.get(RowKeys.getPartRow(key, query.uploadId(), query.partNumber()));
+      return part == null ? 0 : RowCodecs.PART.decode(part).summary().size();
+    }
+    // A current object of this size may come from a repetition of the same request.
+    byte[] current = view.get(RowKeys.getObjectRow(key));
+    if (current != null
+        && Codec.readFirstComponent(RowCodecs.SUMMARY, current).size() == query.byteCount()) {
+      return query.byteCount();
+    }
+    ObjectRecord nullVersion = findVersion(key, VersionId.NULL);
+    return nullVersion == null ? 0 : nullVersion.summary().size();
   }
 
   private byte[] readPage(Query.ListObjects query) {

@@ -9,6 +9,7 @@ import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.tenant.ChangePosition;
+import dev.tessera.protocol.tenant.Quota;
 import dev.tessera.protocol.tenant.TenantSettings;
 import dev.tessera.protocol.tenant.TenantUsage;
 import dev.tessera.protocol.tenant.Usage;
@@ -75,6 +76,18 @@ public record TenantQueries(
       }
     }
     return new QueryResult.UsageSegment(entries, range.end());
+  }
+
+  /** Checks a write to {@code key} that would add {@code growthBytes} to its tenant's usage. */
+  public QueryResult checkQuota(ObjectKey key, long growthBytes) {
+    ObjectKey tenant = settings == null ? null : settings.findTenant(key);
+    TenantRow row = tenant == null ? null : findCountedRow(tenant);
+    if (tenant == null || row == null || growthBytes <= 0) {
+      return new QueryResult.QuotaCheck(false);
+    }
+    Quota quota = getUsage(tenant, row).quota();
+    return new QueryResult.QuotaCheck(
+        quota != null && growthBytes > quota.bytes() - row.usage().getTotalBytes());
   }
 
   private TenantUsage getUsage(ObjectKey tenant, TenantRow row) {
