@@ -94,12 +94,13 @@ class BlobStoreTest extends BlobStoreFixture {
     int acknowledgedLength = (int) store.getIndex().getDiskBytes();
     List<BlobRef> torn = writeBlobs(3, 5_000);
     byte[] segment = Files.readAllBytes(files.getPath(1));
+    int salt = SegmentFormat.parseSalt(ByteBuffer.wrap(segment));
     for (int offset = acknowledgedLength; offset < acknowledgedLength + 15_000; offset += 512) {
       byte[] withHole = segment.clone();
       Arrays.fill(withHole, offset, offset + 512, (byte) 0);
       for (byte[] damaged : List.of(withHole, Arrays.copyOf(segment, offset))) {
         List<BlobRef> parsed =
-            SegmentFormat.parseRecords(1, 0, 0, ByteBuffer.wrap(damaged)).stream()
+            SegmentFormat.parseRecords(1, 0, salt, ByteBuffer.wrap(damaged)).stream()
                 .map(LocatedBlob::blob)
                 .toList();
         assertThat(parsed)

@@ -201,7 +201,8 @@ class CompactorTest extends BlobStoreFixture {
     List<BlobRef> blobs = writeBlobs(30, 10_000);
     store.getIndex().deleteBlobs(blobs.subList(2, 30), _ -> false);
     try (FileChannel segment = FileChannel.open(files.getPath(1), StandardOpenOption.WRITE)) {
-      segment.write(ByteBuffer.allocate(8), 100);
+      segment.write(
+          ByteBuffer.allocate(8), store.getIndex().findLocation(blobs.get(0)).offset() + 100);
     }
     compactSegments();
     assertThat(files.getPath(1)).exists();
