@@ -9,13 +9,14 @@
 --disk-size 4g  puts each storage node on an ext4 image, which DISK_FAULTS need
 --move-ranges   has `tessera chaos` move a range of each named bucket every 300 ms
 --grow          adds three storage nodes and a witness during the run
+--flood 500     runs `tessera bench` with that many connections, which makes the gateways batch and use their pools
 --control       injects no fault
 
 Orphan rounds run without a pause. Needs root, haproxy, nginx, nft and cc, and enters new network and mount namespaces.
 The seed fixes the choice of faults and of each client's requests, not their timing.
 Exit status: 0 clean, 1 violation, 2 harness failure.
 """
-import argparse, asyncio, concurrent.futures, glob, json, multiprocessing, os, random, resource, signal, subprocess, time
+import argparse, asyncio, collections, concurrent.futures, glob, json, multiprocessing, os, random, re, resource, signal, subprocess, threading, time
 import harness, history_check, history_load
 
 FAULTS = dict(kill=4, terminate=2, pause=4, pause_30=1, cut=3, cut_outbound=2, cut_inbound=2, cut_pair=4,
@@ -24,6 +25,33 @@ FAULTS = dict(kill=4, terminate=2, pause=4, pause_30=1, cut=3, cut_outbound=2, c
               overlap=1, overlap_kill=0.5, nested_in_storage=1, nested_in_coordinators=1, no_descriptors=0.5)
 DISK_FAULTS = dict(power_cut=3, power_cut_all=1.5, power_cut_all_repeated=2, power_cut_all_one_late=2, io_error=2, read_only=3,
                    freeze=2, full=3, full_and_kill=1.5, full_all=1, nearly_full=1.5)
+PATH_COUNTERS = re.compile(r"tessera_(batch_items|pool_\w+_tasks|metadata_refill_blobs|overtaken_writes|repeated_writes)_total")
+
+
+class PathSampler(threading.Thread):
+    """Samples the metrics that show which request paths a run has used."""
+
+    def __init__(self, cluster):
+        super().__init__(daemon=True)
+        self.cluster, self.counts_by_pid, self.batch_delays = cluster, collections.defaultdict(dict), []
+
+    def run(self):
+        while True:
+            for node in self.cluster.get_nodes("gateway") + self.cluster.get_nodes("storage"):
+                pid = node.pid
+                for line in (harness.fetch_url(f"http://127.0.0.1:{node.metrics_port}/metrics") or "").splitlines():
+                    name, _, value = line.rpartition(" ")
+                    if PATH_COUNTERS.match(name):
+                        self.counts_by_pid[pid][name] = int(float(value))
+                    elif name.startswith("tessera_batch_delay_seconds"):
+                        self.batch_delays.append(float(value))
+            time.sleep(2)
+
+    def print_counts(self):
+        for name, count in sorted(sum(map(collections.Counter, list(self.counts_by_pid.values())), collections.Counter()).items()):
+            print(f"PATH {name} {count}")
+        print(f"PATH batch delay in {sum(delay > 0 for delay in self.batch_delays)} of {len(self.batch_delays)} samples, "
+              f"2 ms or more in {sum(delay >= 0.002 for delay in self.batch_delays)}")
 
 
 class FaultDriver:
@@ -277,6 +305,17 @@ def start_range_movers(cluster, directory, buckets):
     harness.wait_until(lambda: all("==" in open(path).read() for path in paths), 90, "range movers")
 
 
+def start_flood(cluster, directory, connection_count, duration):
+    """Returns a `tessera bench` process with a closed loop. It checks its own responses, and exits with 1 after a wrong one."""
+    process = subprocess.Popen(
+        [harness.LAUNCHER, "bench", "--data-dir", cluster.data_directory, "--connections", str(connection_count), "--duration",
+         f"{duration:.0f}s", *"--warm-up 0s --threads 1 --objects 3000 --sizes 100B,2KiB,16KiB --max-live-size 30MiB".split()],
+        stdout=open(os.path.join(directory, "flood.txt"), "w"), stderr=subprocess.STDOUT,
+        env=dict(cluster.environment, TESSERA_JAVA_OPTS="-Xms256m -Xmx700m -XX:MaxNewSize=128m"))
+    cluster.auxiliary_processes.append(process)
+    return process
+
+
 def run_history():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--seed", type=int, default=1)
@@ -290,6 +329,7 @@ def run_history():
     parser.add_argument("--cluster-flag", action="append", default=[], help="flag for `cluster start`")
     parser.add_argument("--move-ranges", nargs="?", const="plain,versioned", help="buckets: plain, versioned, suspended, locked, toggled")
     parser.add_argument("--disk-size", help="for example 4g")
+    parser.add_argument("--flood", type=int, metavar="CONNECTIONS")
     parser.add_argument("--grow", action="store_true")
     parser.add_argument("--control", action="store_true")
     options = parser.parse_args()
@@ -314,6 +354,9 @@ def run_history():
             for index in range(2)]
         for process in processes:
             process.start()
+        flood = options.flood and start_flood(cluster, options.output, options.flood, options.duration)
+        sampler = PathSampler(cluster)
+        sampler.start()
         driver = FaultDriver(cluster, options.seed, options.roles.split(","), list(map(float, options.fault_durations.split(","))))
         start, move_counts = time.monotonic(), {}
         time.sleep(8)
@@ -338,6 +381,10 @@ def run_history():
             process.join(200)
             if process.exitcode != 0:
                 raise RuntimeError(f"load process exited with {process.exitcode}")
+        flood_status = flood.wait(300) if flood else 0
+        if flood_status not in (0, 1):
+            raise RuntimeError(f"bench exited with {flood_status}")
+        sampler.print_counts()
         written_keys = {(record["bucket"], record["key"])
                         for path in glob.glob(os.path.join(options.output, "load-*.jsonl"))
                         for record in (json.loads(line) for line in open(path) if line.startswith('{"op": "put"'))}
@@ -350,8 +397,8 @@ def run_history():
         failure_count = asyncio.run(history_load.read_everything(
             cluster.credentials, gateways, os.path.join(options.output, "final.jsonl"), written_keys, retained_versions))
     violation_count, summary = history_check.check_directory(options.output)
-    print(f"{summary}; {failure_count} final reads failed")
-    return violation_count + failure_count
+    print(f"{summary}; {failure_count} final reads failed" + (f"; bench exited with {flood_status}" if flood else ""))
+    return violation_count + failure_count + flood_status
 
 
 if __name__ == "__main__":
