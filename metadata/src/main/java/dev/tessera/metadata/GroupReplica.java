@@ -335,8 +335,10 @@ public final class GroupReplica {
     }
 
     @Override
-    public void onCommandApplied(GroupCommand command, ApplyResult result) {
-      recentWrites.recordCommand(command, result);
+    public void onCommandApplied(long index, long term, GroupCommand command, ApplyResult result) {
+      ReplicatedLog<ApplyResult> currentLog = log;
+      recentWrites.recordCommand(
+          command, result, currentLog == null ? 0 : currentLog.getEntryAgeNanos(index, term));
     }
 
     @Override

@@ -166,6 +166,7 @@ class MetadataServiceTest implements Scheduler, RpcServer, RpcClient {
             (_, method, _) ->
                 switch (method.getName()) {
                   case "getLeader" -> SELF;
+                  case "getEntryAgeNanos" -> 0L;
                   case "getVoters" -> List.of(SELF);
                   default -> new CompletableFuture<>();
                 });

@@ -64,6 +64,14 @@ public interface ReplicatedLog<R> {
   default void requestComparison() {}
 
   /**
+   * Returns a lower bound on the time since this replica has received the entry with {@code index}
+   * and {@code term}. Callable from any thread.
+   */
+  default long getEntryAgeNanos(long index, long term) {
+    return 0;
+  }
+
+  /**
    * On the leader: copies the group to {@code node} as a learner, removes the voters that have
    * failed, and then makes {@code node} a voter. Idempotent.
    */

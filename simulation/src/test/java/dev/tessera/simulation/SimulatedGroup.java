@@ -269,6 +269,9 @@ final class SimulatedGroup {
 
   private void commitEntry(Entry entry) {
     log.add(entry);
+    replicas.stream()
+        .filter(replica -> leader != null && isVoter(replica) && isConnected(leader, replica))
+        .forEach(replica -> replica.recordAppend(log.size()));
     simulator.countPathIf(
         entry.result().isCompletedExceptionally(), RarePath.FAILED_PROPOSAL_COMMITTED);
     if (entry.voterChange() != null) {

@@ -12,7 +12,9 @@ import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -38,6 +40,7 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final List<CompletableFuture<?>> pendingProposals = new ArrayList<>();
   private final List<ReadIndexWaiter> readIndexWaiters = new ArrayList<>();
+  private final Map<Long, Long> appendNanosByIndex = new HashMap<>();
   private final double checkpointProbability;
   private InMemoryKeyValueStore store;
   private List<NodeRef> voters;
@@ -175,6 +178,17 @@ final class SimulatedReplica implements RaftReplica<ApplyResult> {
             stopLeading();
           }
         });
+  }
+
+  /** Notes that the replica has the committed entry at {@code index}. */
+  void recordAppend(long index) {
+    appendNanosByIndex.put(index, applyThread.getNanos());
+  }
+
+  @Override
+  public long getEntryAgeNanos(long index, long term) {
+    Long appendNanos = appendNanosByIndex.remove(index);
+    return appendNanos == null ? 0 : applyThread.getNanos() - appendNanos;
   }
 
   void learnCommitIndex(int index) {

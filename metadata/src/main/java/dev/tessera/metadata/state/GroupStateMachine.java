@@ -25,7 +25,8 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     void onApplied(GroupState state);
 
     /** Precedes {@link #onApplied} for an entry of the log. */
-    default void onCommandApplied(GroupCommand command, ApplyResult result) {}
+    default void onCommandApplied(
+        long index, long term, GroupCommand command, ApplyResult result) {}
 
     /** Precedes {@link #onApplied} for a state whose entries this process has not applied. */
     default void onRestored(GroupState state) {}
@@ -176,7 +177,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
       cachedRows = rowCache.startGeneration(result.state().version());
     }
     exporter.finishEntry(command, result, current);
-    listener.onCommandApplied(command, result);
+    listener.onCommandApplied(index, term, command, result);
     publishState(result.state());
     return result;
   }

@@ -51,6 +51,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
   private final NodeRef self;
   private final ReplicaDisk disk;
   private final ReplicaFailure failure;
+  private final SegmentLogStorage logStorage;
   private final SegmentLog log;
   private final RocksDbStore store;
   private final ReplicaNode node;
@@ -95,6 +96,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
     this.failure = failure;
     this.store = store;
     self = host.identity().getSelf();
+    this.logStorage = logStorage;
     log = logStorage.getLog();
     control = Threads.createTimer("raft-control-" + groupName);
     diskExecutor = Threads.createTimer("raft-checkpoint-" + groupName);
@@ -314,6 +316,11 @@ final class JraftReplica<R> implements RaftReplica<R> {
   /** See {@link ComparisonReplica#hasReportedCopy}. */
   boolean hasReportedCopy() {
     return comparison.hasReportedCopy();
+  }
+
+  @Override
+  public long getEntryAgeNanos(long index, long term) {
+    return logStorage.getEntryAgeNanos(index, term);
   }
 
   @Override

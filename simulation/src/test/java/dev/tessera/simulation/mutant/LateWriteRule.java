@@ -37,6 +37,8 @@ enum LateWriteRule implements Rule {
   FOLLOWERS_REMEMBER_WRITES(
       new Patch(
           "RecentWrites", "|| applied.version() == 0", "$0 || ($OFF && record.term() != ledTerm)")),
+  ENTRY_AGE_IS_LOWER_BOUND(
+      new Patch("RecentWrites", "nowNanos - ageNanos", "$0 - ($OFF ? 1_000_000_000L : 0)")),
   STAMP_FOLLOWS_ADOPTION(
       new Patch(
           "RecentWrites", "adopted.getEvictedBounds().raiseBounds(version", "$0 * ($OFF ? 0 : 1)"),
@@ -89,6 +91,7 @@ enum LateWriteRule implements Rule {
               new Mutant(PENDING_BATCH_FENCES, PAUSES, ABANDONED_WRITE_ORDER),
               new Mutant(FINISHED_BATCH_FENCES, PAUSES, ABANDONED_WRITE_ORDER),
               new Mutant(FOLLOWERS_REMEMBER_WRITES, DELAYED_WRITES, DELAYED_WRITE_ORDER),
+              new Mutant(ENTRY_AGE_IS_LOWER_BOUND, DELAYED_WRITES, DELAYED_WRITE_ORDER),
               new Mutant(STAMP_FOLLOWS_ADOPTION, DELAYED_WRITES, ABANDONED_WRITE_ORDER),
               new Mutant(STAMP_FOLLOWS_RESTORE, RESTORED_LEADERS, ABANDONED_WRITE_ORDER),
               new Mutant(ARRIVAL_FOLLOWS_RESTORE, RESTORED_LEADERS, DELAYED_WRITE_ORDER),

@@ -81,11 +81,18 @@ public final class RecentWrites {
     }
   }
 
-  /** Records a command that the replica has applied, before its leader learns of that. */
-  public synchronized void recordCommand(GroupCommand command, ApplyResult result) {
+  /**
+   * Records a command that the replica has applied, before its leader learns of that.
+   *
+   * @param ageNanos a lower bound on the time since the replica has received its log entry. A
+   *     follower may apply a term's last writes only after an election, when their clients have
+   *     already sent the next ones.
+   */
+  public synchronized void recordCommand(GroupCommand command, ApplyResult result, long ageNanos) {
     long nowNanos = nanoClock.getAsLong();
+    long appendNanos = nowNanos - ageNanos;
     if (result.accepted() && command instanceof GroupCommand.Batch batch) {
-      recordBatch(batch, result, nowNanos);
+      recordBatch(batch, result, appendNanos, nowNanos);
     } else if (result.accepted() && command instanceof GroupCommand.Open open) {
       recordOpen(open, result.state().record(), result.state().version(), nowNanos);
     }
@@ -153,10 +160,11 @@ public final class RecentWrites {
     }
   }
 
-  private void recordBatch(GroupCommand.Batch batch, ApplyResult result, long nowNanos) {
+  private void recordBatch(
+      GroupCommand.Batch batch, ApplyResult result, long appendNanos, long nowNanos) {
     EpochRecord record = result.state().record();
     long leaderNanos = batch.leaderNanos();
-    long batchNanos = convertLeaderTime(leaderNanos, record.term(), nowNanos);
+    long batchNanos = convertLeaderTime(leaderNanos, record.term(), appendNanos);
     int batchIndex = 0;
     for (int requestIndex = 0; requestIndex < batch.requests().size(); requestIndex++) {
       WriteRequest request = batch.requests().get(requestIndex);
@@ -225,21 +233,22 @@ public final class RecentWrites {
 
   /**
    * Returns an upper bound on the local time at which the leader of {@code term} read {@code
-   * leaderNanos}, which is 0 if unknown. The error is the least delay of a recent log entry.
+   * leaderNanos}, which is 0 if unknown, from an entry that was here at {@code receivedNanos}. The
+   * error is the least delay of a recent log entry.
    */
-  private long convertLeaderTime(long leaderNanos, long term, long nowNanos) {
+  private long convertLeaderTime(long leaderNanos, long term, long receivedNanos) {
     if (leaderNanos == 0) {
-      return nowNanos;
+      return receivedNanos;
     } else if (term == ledTerm) {
       return leaderNanos;
     }
     long previousNanos =
         term == offsetTerm
-            ? offsetNanos + (nowNanos - offsetTimeNanos) / DRIFT_DIVISOR
+            ? offsetNanos + Math.abs(receivedNanos - offsetTimeNanos) / DRIFT_DIVISOR
             : Long.MAX_VALUE;
-    offsetNanos = Math.min(previousNanos, nowNanos - leaderNanos);
+    offsetNanos = Math.min(previousNanos, receivedNanos - leaderNanos);
     offsetTerm = term;
-    offsetTimeNanos = nowNanos;
+    offsetTimeNanos = receivedNanos;
     return leaderNanos + offsetNanos;
   }
 

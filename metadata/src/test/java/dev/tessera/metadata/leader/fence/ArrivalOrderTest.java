@@ -46,6 +46,7 @@ class ArrivalOrderTest {
   private TestGroup group = new TestGroup();
   private long nowNanos = 1_000_000 * MILLISECOND;
   private long followerDelayNanos = MILLISECOND;
+  private long followerEntryAgeNanos;
   private RecentWrites leader = new RecentWrites(() -> nowNanos);
   private final RecentWrites follower =
       new RecentWrites(() -> nowNanos + FOLLOWER_OFFSET_NANOS + followerDelayNanos);
@@ -346,6 +347,29 @@ class ArrivalOrderTest {
     assertThat(next.send()).isEqualTo(OK);
   }
 
+  /** The follower receives the term's only write within 1 ms, and applies it after the election. */
+  @Test
+  void passesTheWriteThatFollowsTheOnlyOneOfThePreviousLeader() {
+    Write delayed = new Write("delayed");
+    advanceClock(30);
+    followerDelayNanos = 600 * MILLISECOND;
+    followerEntryAgeNanos = 599 * MILLISECOND;
+    new Write("first").send();
+    advanceClock(2);
+    Write next = new Write("next");
+
+    followerDelayNanos = 0;
+    followerEntryAgeNanos = 0;
+    leader = follower;
+    fence = new WriteFence(follower, LEADER_ID, CLOCK_ID);
+    delayed.arrivalNanos += FOLLOWER_OFFSET_NANOS;
+    next.arrivalNanos += FOLLOWER_OFFSET_NANOS;
+    nowNanos += FOLLOWER_OFFSET_NANOS + 600 * MILLISECOND;
+
+    assertThat(delayed.send()).isEqualTo(OVERTAKEN);
+    assertThat(next.send()).isEqualTo(OK);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void comparesWithTheWritesOfThePreviousOwner(boolean hasMovedWrites) {
@@ -467,8 +491,8 @@ class ArrivalOrderTest {
 
   private ApplyResult applyCommand(GroupCommand command) {
     ApplyResult result = group.apply(command);
-    leader.recordCommand(command, result);
-    follower.recordCommand(command, result);
+    leader.recordCommand(command, result, /* ageNanos= */ 0);
+    follower.recordCommand(command, result, followerEntryAgeNanos);
     return result;
   }
 

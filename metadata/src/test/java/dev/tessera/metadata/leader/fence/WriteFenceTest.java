@@ -215,7 +215,8 @@ class WriteFenceTest {
     List<WriteRequest> requests = List.of(requestsByVersion.remove(version));
     recentWrites.recordCommand(
         new GroupCommand.Batch(version, 0, new int[0], requests, false, new int[0], 0),
-        new ApplyResult(true, GroupState.INITIAL, results, new int[0]));
+        new ApplyResult(true, GroupState.INITIAL, results, new int[0]),
+        /* ageNanos= */ 0);
     fence.finishBatch(version, results);
   }
 

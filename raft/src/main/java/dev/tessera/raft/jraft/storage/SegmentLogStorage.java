@@ -27,6 +27,7 @@ public final class SegmentLogStorage implements LogStorage {
   private final RecentEntries recentEntries = new RecentEntries();
   private final RecentConfigurations configurations = new RecentConfigurations();
   private final TermBoundaries termBoundaries = new TermBoundaries();
+  private final AppendTimes appendTimes = new AppendTimes();
   private final List<ConfigurationEntry> storedConfigurations = new ArrayList<>();
   private volatile long lastAppendNanos;
 
@@ -70,6 +71,11 @@ public final class SegmentLogStorage implements LogStorage {
   public long getLastAppendAgeMillis() {
     long nanos = lastAppendNanos;
     return nanos == 0 ? -1 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
+  }
+
+  /** Returns 0 unless this run has recently appended that entry. */
+  public long getEntryAgeNanos(long index, long term) {
+    return appendTimes.getAgeNanos(index, term, System.nanoTime());
   }
 
   public RecentConfigurations getConfigurations() {
@@ -149,6 +155,7 @@ public final class SegmentLogStorage implements LogStorage {
     entries.forEach(configurations::addEntry);
     entries.forEach(entry -> termBoundaries.addEntry(entry.getId()));
     long startNanos = diskHealth.recordWriteStart();
+    entries.forEach(entry -> appendTimes.addEntry(entry.getId(), startNanos));
     try {
       log.append(payloads);
     } finally {
