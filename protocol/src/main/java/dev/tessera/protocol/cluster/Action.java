@@ -97,7 +97,9 @@ public enum Action {
 
   /** Returns the first wire version in which a grant may name this action. */
   public int getWireVersion() {
-    return compareTo(GET_BUCKET_TENANTS) >= 0 ? WireVersions.VERSION_4 : WireVersions.VERSION_3;
+    return compareTo(GET_BUCKET_TENANTS) >= 0
+        ? WireVersions.VERSION_4
+        : WireVersions.INITIAL_VERSION;
   }
 
   public Scope getScope() {

@@ -34,7 +34,7 @@ public record PendingRevocations(
       if (changed == null || !changed.secret().equals(key.secret())) {
         deletedKeyIds.add(key.id());
       } else if (!changed.grants().equals(key.grants())) {
-        narrowedKeys.add(narrowKey(key, changed));
+        narrowedKeys.add(narrowKey(key, changed, published.map()));
       }
     }
     return new PendingRevocations(version, deletedKeyIds, narrowedKeys);
@@ -51,7 +51,7 @@ public record PendingRevocations(
         : narrowedKeys.stream()
             .filter(narrowed -> narrowed.id().equals(id))
             .findAny()
-            .map(narrowed -> narrowKey(key, narrowed))
+            .map(narrowed -> narrowKey(key, narrowed, state.map()))
             .orElse(key);
   }
 
@@ -65,25 +65,29 @@ public record PendingRevocations(
       AccessKey key = findKey(state, id);
       AccessKey otherKey = other.findKey(state, id);
       if (key != null && otherKey != null) {
-        remainingKeys.put(id, narrowKey(key, otherKey));
+        remainingKeys.put(id, narrowKey(key, otherKey, state.map()));
       }
     }
     return between(state, remainingKeys, Math.max(version, other.version));
   }
 
-  private static AccessKey narrowKey(AccessKey key, AccessKey changed) {
+  private static AccessKey narrowKey(AccessKey key, AccessKey changed, ClusterMap map) {
     List<Grant> grants =
-        key.grants().stream().flatMap(grant -> narrowGrant(grant, changed).stream()).toList();
+        key.grants().stream().flatMap(grant -> narrowGrant(grant, changed, map).stream()).toList();
     return new AccessKey(key.id(), key.secret(), key.name(), grants);
   }
 
-  /** Returns the part of {@code grant} that {@code changed} still has, if any. */
-  private static Optional<Grant> narrowGrant(Grant grant, AccessKey changed) {
+  /**
+   * Returns the part of {@code grant} that {@code changed} still has, if any. Other nodes receive
+   * it, so it names only actions of the wire version of {@code map}.
+   */
+  private static Optional<Grant> narrowGrant(Grant grant, AccessKey changed, ClusterMap map) {
     if (changed.grants().contains(grant)) {
       return Optional.of(grant);
     }
     List<Action> actions =
         Stream.of(Action.values())
+            .filter(action -> map.allowsWireVersion(action.getWireVersion()))
             .filter(action -> grant.allowsAction(action, grant.bucket(), grant.prefix()))
             .filter(action ->
                 changed.grants().stream()
