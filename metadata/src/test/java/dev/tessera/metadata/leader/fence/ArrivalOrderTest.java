@@ -414,6 +414,23 @@ class ArrivalOrderTest {
     assertThat(delayed.send()).isEqualTo(OK);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, OVERTAKEN", "400, OK"})
+  void refusesABodyThatWasHeldSinceBeforeTheLeadersRestart(
+      int heldMillis, MutationStatus expected) {
+    advanceClock(200);
+    new Write("later").send();
+    advanceClock(300);
+    leader = new RecentWrites(() -> nowNanos);
+    leader.recordRestore(group.getState().version());
+    startTerm();
+    advanceClock(500);
+    Write held = new Write("held");
+    held.heldNanos = heldMillis * MILLISECOND;
+
+    assertThat(held.send()).isEqualTo(expected);
+  }
+
   @Test
   void refusesATimeFromBeforeTheLeadersMachineWasFrozen() {
     Write delayed = new Write("delayed");
