@@ -159,6 +159,9 @@ public final class TenantClient implements AutoCloseable {
   private static byte[] getBody(BlockingS3Client.Outcome outcome) {
     if (outcome.isSuccess()) {
       return outcome.body();
+    } else if (outcome.result().startsWith("501")) {
+      throw new RequestFailedException(
+          outcome.result(), "tenants need upgraded nodes and 'tessera upgrade finalize'");
     }
     throw new RequestFailedException(
         outcome.result(),
