@@ -4,6 +4,12 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Where the time goes
 
+- [One group's write rate](apply-thread.md)
+- [The stalls of long runs are the disk's bandwidth](disk-bandwidth.md)
+- [64 connections: spinning and more batches in flight](spinning-loops.md)
+- [Wake-ups on storage nodes](storage-wake-ups.md)
+- [Where the time goes on one machine, at bea600f0](time-on-one-machine.md)
+- [Where the time goes with blobs on their cell, and with cache pools](time-with-cache-pools.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [The baseline](baseline.md)
 - [The duration of CI](ci-time.md)
@@ -26,6 +32,10 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Scaling and batching
 
+- [Small blobs on their key's cell](blob-locality.md)
+- [Cache pools](cache-pools.md)
+- [Control traffic that grew with latency and with nodes](control-traffic.md)
+- [Refills from followers](follower-refills.md)
 - [One batching policy](batching.md)
 - [Cells or direct access](cells.md)
 - [Ticks instead of cells](fan-out.md)
@@ -60,6 +70,8 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Admission and overload
 
+- [Sharing a gateway and the storage nodes among users](fair-sharing.md)
+- [Twice the peak on a gateway that is the limit](gateway-overload.md)
 - [One admission rule](admission-rule.md)
 - [Shedding an overload that is spread over many prefixes](admission.md)
 - [Trickling clients kept all connections](connection-limit.md)
@@ -158,6 +170,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Witnesses and reads
 
+- [Listings of a busy prefix](busy-prefix-pages.md)
 - [A browser kept the attributes of an overwritten object](cached-object-attributes.md)
 - [A measurement of a cold witness ended early](cold-witness-early-end.md)
 - [A cold witness for 20 million keys (F2)](cold-witness.md)
@@ -173,6 +186,10 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Blobs and their deletion
 
+- [A check of digests, footers and the audit](check-of-digests-and-footers.md)
+- [Digests of a volume's index](index-digests.md)
+- [Cursors for the metadata scans, and estimates for `bucket list`](scan-cursors.md)
+- [Segments for each volume, with footers](volume-segments.md)
 - [Deletions of an abandoned history destroyed revived objects](abandoned-tombstones.md)
 - [Back references instead of scans of all objects](back-references.md)
 - [Blob repair and collection](blob-repair.md)
@@ -309,6 +326,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Tests, checks and formats
 
+- [An independent check of cache pools, pacing and the stricter write fence](pool-and-fence-check.md)
 - [chaos passed a build without epoch confirmation](chaos-epoch-confirmation.md)
 - [chaos passed although a node had exited](chaos-exit-during-verification.md)
 - [Fault runs on real processes](chaos.md)
@@ -328,6 +346,8 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## The S3 API
 
+- [A copy that changes only metadata keeps its blobs](metadata-only-copy.md)
+- [Changes, usage and quotas for each tenant](tenants.md)
 - [A reload showed the old image](browser-heuristic-caching.md)
 - [A completion failed beside a duplicate of a part](completion-beside-duplicate-part.md)
 - [A plus in a copy source named another key](copy-source-plus.md)

@@ -76,7 +76,7 @@ The read was no shorter, probably because it queues in the saturated tunnels, an
 
 ## With 96 gateways
 
-The same build and 24 storage nodes, with 1,536 requests in flight on each generator. The variants ran once, in this order, and both pools had half the delay. That of 16 is the one that it has now.
+[The fleet's table](time-with-cache-pools.md) has the method. The same build and 24 storage nodes, with 1,536 requests in flight on each generator. The variants ran once, in this order, and both pools had half the delay. That of 16 is the one that it has now.
 
 | | No pools | Pools of 8 | Pools of 16 |
 |---|--:|--:|--:|
