@@ -62,8 +62,6 @@ public final class RecentWrites {
   private final WriteHasher hasher = new WriteHasher();
   private final List<Adoption> adoptions = new ArrayList<>();
 
-  private final Bounds skippedBounds = new Bounds();
-
   /** The last term that this process has led, whose times therefore need no conversion. */
   private long ledTerm = -1;
 
@@ -79,8 +77,7 @@ public final class RecentWrites {
   /** Records that the replica has skipped the log up to {@code version}. */
   public synchronized void recordRestore(long version) {
     if (version > 0) {
-      skippedBounds.raiseBounds(version, nanoClock.getAsLong());
-      table.getEvictedBounds().raiseBounds(skippedBounds);
+      table.getEvictedBounds().raiseBounds(version, nanoClock.getAsLong());
     }
   }
 
@@ -142,11 +139,6 @@ public final class RecentWrites {
 
   WriteTable getTable() {
     return table;
-  }
-
-  /** Returns the bounds of the writes that precede this replica's start or snapshot. */
-  Bounds getSkippedBounds() {
-    return skippedBounds;
   }
 
   WriteHasher getHasher() {

@@ -216,11 +216,6 @@ public final class WriteFence {
       return Decision.OVERWRITTEN;
     }
     long maxArrivalNanos = arrivalNanos - arrival.heldNanos() + Arrival.TOLERANCE_NANOS;
-    // Evicted writes count only from a held body's last byte, or a busy group would refuse every
-    // upload that has waited for a disk.
-    boolean mayPrecedeSkippedWrite =
-        recentWrites.getSkippedBounds().getArrivalNanosAfter(arrival.earlierVersion())
-            > maxArrivalNanos + 1_000_000L * arrival.processingMillis();
     boolean wasOverwrittenUnread =
         overwrite != null && overwrite.commitNanos() < arrivalNanos + arrival.unreadNanos();
     // A time in the future was converted before this machine was frozen.
@@ -229,7 +224,6 @@ public final class WriteFence {
     boolean isOwnEntry = laterNanos == arrival.nanos();
     return (laterNanos > maxArrivalNanos && !isOwnEntry)
             || unknownNanos > maxArrivalNanos + 1_000_000L * arrival.processingMillis()
-            || mayPrecedeSkippedWrite
             || isInFuture
             || wasOverwrittenUnread
         ? Decision.OVERTAKEN
