@@ -1,6 +1,7 @@
 # Where the time goes on one machine, at bea600f0
 
-**The goal of 300,000 requests/s within the latency limits, at 50 µs each, is missed by half.** The main mix has SDK headers, 200,000 objects and three fsynced copies. The generator shares the 32 EPYC cores and the one disk.
+**The goal of 300,000 requests/s within the latency limits, at 50 µs each, is missed by over half.** One undisturbed run of 60 s held the limits at 125,000/s. Three at 150,000/s had a write p99 of 89 to 188 ms, the worst of them on the busiest disk.
+The main mix has SDK headers, 200,000 objects and three fsynced copies. The generator shares the 32 EPYC cores and the one disk.
 Free memory was touched once before each series. No run had a violation. [Performance](../docs/performance.md#the-main-mix) has the runs of 60 s beside 0.2.0.
 
 ```sh
