@@ -24,7 +24,6 @@ Before the fix, eight busy clients, each on its own key, had no error in 33,978 
 
 In the simulation, seed 305 of `DELAYED_WRITES` on 5665d567 violated the order with all rules. A large body waited in a paused gateway while its key was deleted, and a replica restarted and became the leader.
 That leader did not know the deletion, and compared its own start with the body's *latest* arrival. It now uses the earliest, against every write that it does not remember. Limiting that to restarts would spare the slow uploads of a very busy group a 503, but would let them undo a write.
-Evicted writes still count from the latest, because a busy group would otherwise refuse every upload that waits for a disk. That is now [an assumption](../docs/guarantees.md#assumptions).
 The rule has a unit test and no mutant, because `RESTORED_LEADERS` did not detect one within three minutes.
 
 ## How far a delayed write is fenced
