@@ -327,7 +327,6 @@ Each entry records one decision or bug: the problem, the options with their meas
 ## Tests, checks and formats
 
 - [An independent check of tenants](tenant-check.md)
-
 - [An independent check of cache pools, pacing and the stricter write fence](pool-and-fence-check.md)
 - [chaos passed a build without epoch confirmation](chaos-epoch-confirmation.md)
 - [chaos passed although a node had exited](chaos-exit-during-verification.md)
