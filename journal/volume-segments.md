@@ -88,3 +88,8 @@ Punching holes over large dead records would need no copy. I did not build it: a
 - **Erasure coding.** `SegmentState.volumeId` and the footer tell which files hold a volume. Replicas cut their segments differently, so a coder has to work from one replica's files.
 - **A deadline for deleted bytes** is one more condition in `RewriteSchedule`, with the time of a segment's first garbage. Spare files and the unused ends of reused files also hold deleted bytes, until they are overwritten or freed.
 - **Several disks.** A store has no static state. Its metrics have no tag for the disk, so each store needs a registry that adds one.
+
+## Photo uploads through S3
+
+PUTs of 3 MiB on 16 connections ran for 4 s on 32 cores, with three fsynced copies on one disk, right after 35 s of the main mix. Three alternating runs gave 450, 451 and 526 MB/s for 19a21162, and **386, 404 and 409 for cc632cfa**.
+So uploads became about a tenth slower. The cause was not traced: the builds also differ in their paced metadata compactions, which may still have been using the disk.
