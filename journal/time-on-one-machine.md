@@ -73,3 +73,17 @@ Heaps are flat, and so are gateways once their blob cache is full. Storage nodes
 2. **The kernel's sockets** take 34 µs in the gateway and the generator. 300,000/s at three quarters of 32 cores allow 80 µs for everything.
 3. **A flat profile.** No method of the gateway has over 3% outside the kernel. The generator's 17 µs are [below its kernel time and digests](load-generator.md). Neither was changed here.
 4. The gateways allocate 9.6 KB per request, against 6.8 KB in a run of 60 s at 19a21162. That was not traced.
+
+## Against 19a21162
+
+Three alternating runs of 19a21162 and cc632cfa, with 100,000 objects and phases of 4 to 8 s, show **no gain on one machine**. No run had a violation.
+
+| | 19a21162 | cc632cfa |
+|---|---|---|
+| Closed loop of 2,048 connections, thousand requests/s | 196; 227; 234 | 232; 220; 223 |
+| 120,000/s: µs of server CPU time per request | 93; 92; 80 | 96; 94; 95 |
+| 64 connections, thousand requests/s | 40; 45; 51 | 46; 47; 43 |
+| One connection, requests/s | 1,076; 1,046; 1,435 | 1,038; 1,200; 1,077 |
+
+Gateways seemed to allocate 9.6 KB per request instead of 6.8. Allocation profiles at 2,000 requests/s show only 0.5 KB more, all in `ValidatedReads.lacksBlob`, which decodes a cached record a second time.
+The rest is probably an artifact: the JVM's counter advances only at a collection, and one more collection of 4 GiB in a phase of 10 s adds 2 to 3 KB per request.
