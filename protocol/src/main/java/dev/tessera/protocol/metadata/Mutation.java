@@ -61,7 +61,11 @@ public sealed interface Mutation {
 
   /** Creates or replaces an object. */
   @Tag(1)
-  record PutObject(ObjectKey key, ObjectRecord object, Condition condition) implements Mutation {}
+  record PutObject(ObjectKey key, ObjectRecord object, Condition condition) implements Mutation {
+    public PutObject withObject(ObjectRecord newObject) {
+      return new PutObject(key, newObject, condition);
+    }
+  }
 
   /**
    * Removes an object, or adds a delete marker in a bucket with versioning. A key without versions

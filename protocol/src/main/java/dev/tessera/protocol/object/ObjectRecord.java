@@ -89,6 +89,11 @@ public record ObjectRecord(
         replacedMillis);
   }
 
+  public ObjectRecord withContent(Content newContent) {
+    return new ObjectRecord(
+        summary, newContent, headers, tags, checksum, multipart, version, lock, replacedMillis);
+  }
+
   public ObjectRecord withTags(List<Attribute> newTags) {
     return new ObjectRecord(
         summary, content, headers, newTags, checksum, multipart, version, lock, replacedMillis);
