@@ -8,6 +8,7 @@ import dev.tessera.protocol.cluster.AuditEvent;
 import dev.tessera.protocol.cluster.AuditEvent.Category;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.ClusterState;
+import dev.tessera.protocol.cluster.ErasureState;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.cluster.NodeInfo;
@@ -72,6 +73,15 @@ final class AuditEvents {
       case StateChange.PutGroup(GroupPlacement group) -> describeGroup(group);
       case StateChange.RaiseWireVersion(int version) ->
           addEvent(Category.NODE, "RaiseWireVersion", "cluster", "version=" + version);
+      case StateChange.PutErasure(ErasureState erasure) -> {
+        if (erasure.deadlineMillis() != state.map().getErasure().deadlineMillis()) {
+          addEvent(
+              Category.NODE,
+              "SetErasureDeadline",
+              "cluster",
+              "deadlineMillis=" + erasure.deadlineMillis());
+        }
+      }
       case StateChange.PutVolume _, StateChange.PutFormerIds _, StateChange.PutDeletedKey _ -> {}
     }
   }

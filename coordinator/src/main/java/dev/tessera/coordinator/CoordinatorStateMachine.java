@@ -256,6 +256,7 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
           case StateChange.PutFormerIds put -> "f" + put.name();
           case StateChange.PutDeletedKey put -> "d" + put.keyId();
           case StateChange.RaiseWireVersion _ -> "w";
+          case StateChange.PutErasure _ -> "e";
         };
     byte[] key = (STATE_PREFIX + name).getBytes(UTF_8);
     switch (change) {

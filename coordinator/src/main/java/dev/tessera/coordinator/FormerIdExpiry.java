@@ -3,7 +3,7 @@ package dev.tessera.coordinator;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.FormerBucketId;
 import dev.tessera.protocol.cluster.StateChange;
-import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.metadata.CallRetention;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +17,7 @@ import java.util.Optional;
  * one early.
  */
 final class FormerIdExpiry {
-  private static final long PERIOD_MILLIS = 70_000;
+  private static final long PERIOD_MILLIS = CallRetention.MILLIS / 30;
 
   /** The state had {@code version} at {@code timeMillis}. */
   private record Sample(long version, long timeMillis) {}
@@ -64,8 +64,7 @@ final class FormerIdExpiry {
 
   private long pollExpiredVersion(long nowMillis) {
     long version = 0;
-    while (samples.getFirst().timeMillis()
-        <= nowMillis - WriteRequest.Invocation.RETENTION_MILLIS) {
+    while (samples.getFirst().timeMillis() <= nowMillis - CallRetention.MILLIS) {
       version = samples.removeFirst().version();
     }
     return version;

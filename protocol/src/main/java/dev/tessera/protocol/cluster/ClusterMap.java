@@ -2,24 +2,41 @@ package dev.tessera.protocol.cluster;
 
 import dev.tessera.rpc.WireVersions;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's placement of everything. A node's copy may be out of date.
  *
  * @param wireVersion the newest wire format version in which a node may create a message or a Raft
  *     command. It never decreases, so an old copy is safe.
+ * @param erasure null until the coordinators have stored a deadline, which needs wire version 4
  */
 public record ClusterMap(
     long version,
     List<NodeInfo> nodes,
     List<GroupPlacement> groups,
     List<Volume> volumes,
-    int wireVersion) {
+    int wireVersion,
+    @Nullable ErasureState erasure) {
   public static final ClusterMap EMPTY = new ClusterMap(0, List.of(), List.of(), List.of());
 
   public ClusterMap(
       long version, List<NodeInfo> nodes, List<GroupPlacement> groups, List<Volume> volumes) {
     this(version, nodes, groups, volumes, WireVersions.INITIAL_VERSION);
+  }
+
+  public ClusterMap(
+      long version,
+      List<NodeInfo> nodes,
+      List<GroupPlacement> groups,
+      List<Volume> volumes,
+      int wireVersion) {
+    this(version, nodes, groups, volumes, wireVersion, null);
+  }
+
+  /** Returns {@link #erasure}, or the default deadline while there is none. */
+  public ErasureState getErasure() {
+    return erasure == null ? ErasureState.INITIAL : erasure;
   }
 
   /** Whether every node can read what wire format version {@code requiredVersion} has added. */

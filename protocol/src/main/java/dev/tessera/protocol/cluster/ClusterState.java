@@ -3,6 +3,7 @@ package dev.tessera.protocol.cluster;
 import dev.tessera.protocol.cluster.StateChange.PutAccessKey;
 import dev.tessera.protocol.cluster.StateChange.PutBucket;
 import dev.tessera.protocol.cluster.StateChange.PutDeletedKey;
+import dev.tessera.protocol.cluster.StateChange.PutErasure;
 import dev.tessera.protocol.cluster.StateChange.PutFormerIds;
 import dev.tessera.protocol.cluster.StateChange.PutGroup;
 import dev.tessera.protocol.cluster.StateChange.PutNode;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,7 @@ public record ClusterState(
     Map<String, @Nullable List<FormerBucketId>> formerIdEdits = new HashMap<>();
     Map<String, @Nullable DeletedKey> deletedKeyEdits = new HashMap<>();
     int wireVersion = base.map.wireVersion();
+    ErasureState erasure = base.map.erasure();
     for (StateChange change : delta.changes()) {
       switch (change) {
         case PutNode(NodeInfo node) -> nodeEdits.put(node.ref().id(), node);
@@ -79,20 +82,23 @@ public record ClusterState(
             formerIdEdits.put(name, ids.isEmpty() ? null : ids);
         case PutDeletedKey put -> deletedKeyEdits.put(put.keyId(), put.key());
         case RaiseWireVersion(int raised) -> wireVersion = Math.max(wireVersion, raised);
+        case PutErasure put -> erasure = put.erasure();
       }
     }
     ClusterMap nextMap = base.map;
     if (!nodeEdits.isEmpty()
         || !groupEdits.isEmpty()
         || !volumeEdits.isEmpty()
-        || wireVersion != base.map.wireVersion()) {
+        || wireVersion != base.map.wireVersion()
+        || !Objects.equals(erasure, base.map.erasure())) {
       nextMap =
           new ClusterMap(
               delta.version(),
               editList(base.map.nodes(), node -> node.ref().id(), nodeEdits),
               editList(base.map.groups(), GroupPlacement::id, groupEdits),
               editList(base.map.volumes(), Volume::id, volumeEdits),
-              wireVersion);
+              wireVersion,
+              erasure);
     }
     return new ClusterState(
         delta.clusterId(),
@@ -116,6 +122,9 @@ public record ClusterState(
     deletedKeys.forEach((keyId, key) -> changes.add(new PutDeletedKey(keyId, key)));
     if (map.wireVersion() != WireVersions.INITIAL_VERSION) {
       changes.add(new RaiseWireVersion(map.wireVersion()));
+    }
+    if (map.erasure() != null) {
+      changes.add(new PutErasure(map.erasure()));
     }
     return new StateDelta(clusterId, 0, version, changes);
   }

@@ -49,4 +49,8 @@ public sealed interface StateChange {
   /** Adds or replaces a deleted key, or removes it if {@code key} is null. Needs wire version 4. */
   @Tag(11)
   record PutDeletedKey(String keyId, @Nullable DeletedKey key) implements StateChange {}
+
+  /** Replaces {@link ClusterMap#erasure}. Needs wire version 4. */
+  @Tag(100)
+  record PutErasure(ErasureState erasure) implements StateChange {}
 }

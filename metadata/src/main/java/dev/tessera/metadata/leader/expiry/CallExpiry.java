@@ -6,6 +6,7 @@ import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.state.CallHistory;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.period.CallPeriods;
+import dev.tessera.protocol.metadata.CallRetention;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.WireVersions;
@@ -19,9 +20,7 @@ public record CallExpiry(LeaderTerm term) {
   private static final int CALL_PERIODS_VERSION = WireVersions.VERSION_4;
   private static final Logger LOGGER = LoggerFactory.getLogger(CallExpiry.class);
 
-  /** Benchmarks shorten this with a system property. A later retry then applies a second time. */
-  private static final long RETENTION_MILLIS =
-      Long.getLong("tessera.test.callRetentionMillis", Invocation.RETENTION_MILLIS);
+  private static final long RETENTION_MILLIS = CallRetention.MILLIS;
 
   /** Shorter periods would keep fewer expired rows, and a lookup would search more periods. */
   static final GroupCommand.RotateCalls ROTATION =

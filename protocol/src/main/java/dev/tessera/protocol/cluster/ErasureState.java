@@ -1,0 +1,51 @@
+package dev.tessera.protocol.cluster;
+
+import dev.tessera.rpc.WireVersions;
+import java.time.Duration;
+
+/**
+ * The erasure deadline, and how far the cluster has met it (docs/erasure.md). Each time is a wall
+ * clock time, or 0 if nothing is known. Needs wire version 4.
+ *
+ * @param cleanedBeforeMillis no row of the coordinators names anything that was removed before it
+ * @param auditedBeforeMillis every node has deleted the blobs of what was removed before it, so no
+ *     repair can copy them any more
+ * @param erasedBeforeMillis no file of any node holds anything that was removed before it
+ */
+public record ErasureState(
+    long deadlineMillis,
+    long cleanedBeforeMillis,
+    long auditedBeforeMillis,
+    long erasedBeforeMillis) {
+  public static final int WIRE_VERSION = WireVersions.VERSION_4;
+
+  public static final ErasureState INITIAL =
+      new ErasureState(Duration.ofDays(30).toMillis(), 0, 0, 0);
+
+  private static final int PERIODS_PER_DEADLINE = 30;
+  private static final int MIN_PERIODS_PER_DEADLINE = 4;
+
+  /** A short deadline keeps this period while it can, because each period rewrites all metadata. */
+  private static final long PREFERRED_MIN_PERIOD_MILLIS = Duration.ofHours(6).toMillis();
+
+  /** Returns the interval between two passes of the erasure. */
+  public long computePeriodMillis() {
+    return Math.max(
+        deadlineMillis / PERIODS_PER_DEADLINE,
+        Math.min(deadlineMillis / MIN_PERIODS_PER_DEADLINE, PREFERRED_MIN_PERIOD_MILLIS));
+  }
+
+  /**
+   * Returns how long a row may name something that has been removed. That leaves one period until
+   * the next pass starts, and one for its work.
+   */
+  public long computeRetentionMillis() {
+    return deadlineMillis - 2 * computePeriodMillis();
+  }
+
+  /** Returns the time up to which a pass at {@code nowMillis} erases. It rises once a period. */
+  public long computeCutoffMillis(long nowMillis) {
+    long periodMillis = computePeriodMillis();
+    return Math.max(0, nowMillis - computeRetentionMillis()) / periodMillis * periodMillis;
+  }
+}
