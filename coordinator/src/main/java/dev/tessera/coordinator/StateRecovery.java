@@ -405,6 +405,7 @@ final class StateRecovery {
             volume.membershipVersion() + RESUME_MEMBERSHIP_GAP + ageSeconds,
             volume.replicas(),
             volume.writable(),
-            volume.incomingIds()));
+            volume.incomingIds(),
+            volume.lostStoreIds()));
   }
 }

@@ -1,6 +1,7 @@
 package dev.tessera.coordinator.placement;
 
 import dev.tessera.protocol.blob.BlobReport;
+import dev.tessera.protocol.blob.DiskReport;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeReport;
@@ -46,11 +47,29 @@ public record ObservedNode(NodeInfo info, NodeHealth health, NodeReport report, 
 
   /** Returns whether the node has no room for new blobs, or none for metadata. */
   boolean hasFullDisk() {
-    return isFull() || (report.metadataDisk() != null && report.metadataDisk().freeBytes() == 0);
+    List<DiskReport> disks = getDiskReports();
+    return (isFull()
+            && (disks.isEmpty()
+                || disks.stream().anyMatch(disk -> disk.state() == DiskReport.State.FULL)))
+        || (report.metadataDisk() != null && report.metadataDisk().freeBytes() == 0);
   }
 
   long getFreeBytes() {
     return report.blobs() == null ? 0 : report.blobs().freeBytes();
+  }
+
+  /** Returns the room for one volume, which lives on one disk. */
+  long getMaxVolumeBytes() {
+    return getDiskReports().stream().mapToLong(DiskReport::freeBytes).max().orElse(getFreeBytes());
+  }
+
+  /** Returns the number of disks that take new volumes, without the first. */
+  int countExtraDisks() {
+    return (int) getDiskReports().stream().filter(disk -> disk.freeBytes() > 0).skip(1).count();
+  }
+
+  List<DiskReport> getDiskReports() {
+    return report.blobs() == null ? List.of() : report.blobs().disks();
   }
 
   long getCapacityBytes() {

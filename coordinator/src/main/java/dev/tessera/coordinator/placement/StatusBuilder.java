@@ -94,12 +94,13 @@ public final class StatusBuilder {
         node.getFreeBytes(),
         node.getLiveBytes(),
         blobs == null ? 0 : blobs.repairedBytes(),
-        blobs == null ? 0 : blobs.corruptBlobCount());
+        blobs == null ? 0 : blobs.corruptBlobCount(),
+        node.getDiskReports());
   }
 
   private static VolumeSummary summarizeVolumes(ClusterView view) {
     List<VolumeView> volumes = view.getVolumes();
-    List<VolumeView> changing = volumes.stream().filter(VolumeView::hasOutgoing).toList();
+    List<VolumeView> changing = volumes.stream().filter(VolumeView::isChanging).toList();
     List<VolumeView> moving =
         changing.stream().filter(volume -> !volume.isTargetComplete()).toList();
     long degradedCount =

@@ -2,6 +2,7 @@ package dev.tessera.coordinator.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.protocol.blob.BlobReport.StoreFault;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.Volume;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Creates, repairs and moves volumes. A membership change first adds the new replica, and drops the
@@ -93,7 +95,9 @@ final class VolumePlanner {
     if (!view.isComplete()) {
       return List.of();
     }
+    view.getVolumes().forEach(this::readmitLostStores);
     view.getVolumes().stream()
+        .filter(volume -> !changed.containsKey(volume.getVolume().id()))
         .filter(volume -> selectKeptReplicas(volume).size() < ClusterView.REPLICA_COUNT)
         .sorted(Comparator.comparingLong(VolumePlanner::countLiveMembers))
         .forEach(this::replaceLeavingReplicas);
@@ -106,6 +110,37 @@ final class VolumePlanner {
     }
     ensureWritableVolume();
     return List.copyOf(changed.values());
+  }
+
+  /**
+   * Makes each member that has lost its store incoming, so that its empty one counts as no copy.
+   */
+  private void readmitLostStores(VolumeView state) {
+    Volume volume = state.getVolume();
+    List<Integer> nodeIds =
+        state.getMembers().stream()
+            .filter(node -> state.findFault(node) == StoreFault.LOST && canRestoreCopy(state, node))
+            .map(ObservedNode::getId)
+            .toList();
+    if (!nodeIds.isEmpty()) {
+      List<Integer> addedIds =
+          nodeIds.stream().filter(id -> !volume.incomingIds().contains(id)).toList();
+      putVolume(
+          new Volume(
+              volume.id(),
+              volume.membershipVersion() + 1,
+              volume.replicas(),
+              /* writable= */ false,
+              Stream.concat(volume.incomingIds().stream(), addedIds.stream()).toList(),
+              Stream.concat(volume.lostStoreIds().stream(), addedIds.stream()).toList()));
+    }
+  }
+
+  /** A volume that cannot get its third copy back stays writable, with two copies. */
+  private boolean canRestoreCopy(VolumeView volume, ObservedNode node) {
+    List<ObservedNode> others = NodePool.copyWithout(volume.getTarget(), node);
+    return volume.hasOutgoing()
+        || hosts.stream().anyMatch(host -> NodePool.isInOtherZone(host, others));
   }
 
   /** Creates one volume if all that offer space are read-only until their repair or move ends. */
@@ -135,6 +170,7 @@ final class VolumePlanner {
     List<ObservedNode> kept = new ArrayList<>(ClusterView.REPLICA_COUNT);
     for (ObservedNode node : volume.getTarget()) {
       if (!node.isLeaving()
+          && volume.findFault(node) != StoreFault.UNPLACED
           && !volume.isFullDestination(node)
           && !volume.isFullAndIncomplete(node)
           && NodePool.isInOtherZone(node, kept)) {
@@ -155,6 +191,7 @@ final class VolumePlanner {
     for (ObservedNode node : volume.getOutgoing()) {
       if (target.size() < ClusterView.REPLICA_COUNT
           && node.acceptsVolumes()
+          && volume.findFault(node) == null
           && NodePool.isInOtherZone(node, target)) {
         target.add(node);
       }
@@ -187,10 +224,10 @@ final class VolumePlanner {
     if (changed.containsKey(volume.id())) {
       return;
     }
-    if (!state.hasOutgoing()) {
+    if (!state.isChanging()) {
       long maxBytes = Math.min(MAX_VOLUME_BYTES, cellVolumes.getMaxBytes(state));
       long limitBytes = volume.writable() ? maxBytes : maxBytes / 2;
-      boolean writable = state.getLiveBytes() < limitBytes;
+      boolean writable = state.getLiveBytes() < limitBytes && !state.hasStoreFault();
       if (writable != volume.writable() && countLiveMembers(state) > 0) {
         putVolume(new Volume(volume.id(), volume.membershipVersion(), volume.replicas(), writable));
       }
@@ -198,7 +235,7 @@ final class VolumePlanner {
       putVolume(
           new Volume(
               volume.id(),
-              volume.membershipVersion() + 1,
+              volume.membershipVersion() + (state.hasOutgoing() ? 1 : 0),
               NodePool.toRefs(state.getTarget()),
               state.getLiveBytes() < MAX_VOLUME_BYTES));
     }
@@ -237,7 +274,7 @@ final class VolumePlanner {
 
   private void moveIfUnbalanced(VolumeView volume, ObservedNode source) {
     if (changed.containsKey(volume.getVolume().id())
-        || volume.hasOutgoing()
+        || volume.isChanging()
         || !volume.isTargetComplete()
         || cellVolumes.isPinned(volume)
         || !hasCopyCapacity(volume.getMembers(), MAX_BALANCING_COPIES_PER_NODE)) {
@@ -266,6 +303,10 @@ final class VolumePlanner {
   private boolean createVolumes() {
     Map<Integer, Double> writableCounts = new HashMap<>();
     int missingCount = WRITABLE_VOLUMES_PER_REPLICA_SET * NodePool.countReplicaSets(hosts);
+    if (missingCount > 0) {
+      // Each further disk gets a share of the writes too.
+      missingCount += hosts.stream().mapToInt(ObservedNode::countExtraDisks).sum();
+    }
     if (copyingData) {
       missingCount /= 4;
     }
@@ -320,7 +361,10 @@ final class VolumePlanner {
       // Its next move would not finish.
       return false;
     }
-    if (volume.hasOutgoing()
+    if (volume.hasStoreFault()) {
+      return false;
+    }
+    if (volume.isChanging()
         ? volume.isBlocked() || volume.getLiveBytes() >= MAX_VOLUME_BYTES
         : !volume.getVolume().writable()) {
       return false;
@@ -340,7 +384,8 @@ final class VolumePlanner {
     long reservedBytes = incomingBytes.getOrDefault(node.getId(), 0L);
     return NodePool.isInOtherZone(node, others)
         && copyCounts.getOrDefault(node.getId(), 0) < maxCopies
-        && node.getFreeBytes() - reservedBytes > volume.getLiveBytes()
+        && Math.min(node.getMaxVolumeBytes(), node.getFreeBytes() - reservedBytes)
+            > volume.getLiveBytes()
         && !volume.getVolume().replicas().contains(node.info().ref());
   }
 
@@ -364,7 +409,8 @@ final class VolumePlanner {
             volume.membershipVersion() + 1,
             NodePool.toRefs(members),
             false,
-            incomingIds));
+            incomingIds,
+            volume.lostStoreIds()));
   }
 
   private void addReplicas(ObservedNode node, VolumeView volume, int replicaCount) {

@@ -1,5 +1,6 @@
 package dev.tessera.coordinator.placement;
 
+import dev.tessera.protocol.blob.BlobReport.StoreFault;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.Volume;
@@ -65,6 +66,35 @@ final class VolumeView {
     return getOutgoingCount() > 0;
   }
 
+  /** Returns whether a replica is joining, leaving, or replacing its lost store. */
+  boolean isChanging() {
+    return hasOutgoing() || !volume.incomingIds().isEmpty();
+  }
+
+  /** Returns the fault that the live member {@code node} reports under the current membership. */
+  @Nullable StoreFault findFault(ObservedNode node) {
+    VolumeReport report = reports[members.indexOf(node)];
+    return report != null && report.membershipVersion() == volume.membershipVersion()
+        ? report.fault()
+        : null;
+  }
+
+  /**
+   * Returns whether the disk of a target replica takes no blobs, although its node does. Gateways
+   * handle a node without any room like one that is full or down.
+   */
+  boolean hasStoreFault() {
+    return IntStream.range(getOutgoingCount(), reports.length)
+        .anyMatch(index ->
+            reports[index] != null
+                && reports[index].fault() != null
+                && !members.get(index).isFull());
+  }
+
+  private boolean isFull(ObservedNode node) {
+    return node.isFull() || findFault(node) == StoreFault.FULL;
+  }
+
   /** Returns whether each target replica is live, and has merged every reachable member's index. */
   boolean isTargetSynced() {
     return IntStream.range(getOutgoingCount(), reports.length).allMatch(this::isSynced);
@@ -109,17 +139,20 @@ final class VolumeView {
    * Returns whether dropping the outgoing replicas could lose a blob. Every acknowledged blob was
    * written to two machines, so one unreachable machine holds nothing alone; two might. Replicas
    * that have acknowledged no write do not count. An abandoned one does, because the operator has
-   * given up only its copies: the volume still waits for each other one that has its disk.
+   * given up only its copies: the volume still waits for each other one that has its disk. A lost
+   * store counts as unreachable.
    */
   boolean isBlocked() {
     List<ObservedNode> unreachable = getOutgoing().stream().filter(node -> !node.isLive()).toList();
+    List<ObservedNode> holders =
+        members.stream()
+            .filter(node ->
+                volume.lostStoreIds().contains(node.getId())
+                    || (unreachable.contains(node) && !volume.incomingIds().contains(node.getId())))
+            .toList();
     return !isLossAccepted(unreachable)
-        && unreachable.stream()
-                .filter(node -> !volume.incomingIds().contains(node.getId()))
-                .map(node -> node.info().ref().address())
-                .distinct()
-                .count()
-            > 1;
+        && holders.stream().anyMatch(unreachable::contains)
+        && holders.stream().map(node -> node.info().ref().address()).distinct().count() > 1;
   }
 
   /**
@@ -147,6 +180,9 @@ final class VolumeView {
   /** Returns whether fewer than three live replicas are known to hold every blob. */
   boolean isDegraded() {
     if (Arrays.stream(reports).anyMatch(report -> report != null && report.corruptCount() > 0)) {
+      return true;
+    }
+    if (!volume.lostStoreIds().isEmpty()) {
       return true;
     }
     boolean allServing =
@@ -191,7 +227,7 @@ final class VolumeView {
 
   /** Returns whether {@code node} is the newest replica, and has no space to finish its copy. */
   boolean isFullDestination(ObservedNode node) {
-    return node.isFull()
+    return isFull(node)
         && hasOutgoing()
         && node.getId() == members.getLast().getId()
         && !isTargetComplete();
@@ -202,7 +238,7 @@ final class VolumeView {
    * Every membership change makes peers unsynced, so those count only if {@code node} holds less.
    */
   boolean isFullAndIncomplete(ObservedNode node) {
-    VolumeReport report = node.isFull() ? reports[members.indexOf(node)] : null;
+    VolumeReport report = isFull(node) ? reports[members.indexOf(node)] : null;
     return report != null
         && (report.corruptCount() > report.lostCount()
             || (report.liveBytes() < liveBytes

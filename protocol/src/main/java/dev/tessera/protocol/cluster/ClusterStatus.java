@@ -1,5 +1,6 @@
 package dev.tessera.protocol.cluster;
 
+import dev.tessera.protocol.blob.DiskReport;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.NodeRef;
 import java.util.List;
@@ -111,7 +112,31 @@ public record ClusterStatus(
       long freeBytes,
       long liveBytes,
       long repairedBytes,
-      int corruptBlobCount) {
+      int corruptBlobCount,
+      List<DiskReport> disks) {
+    public NodeStatus(
+        NodeInfo info,
+        NodeHealth health,
+        int groupCount,
+        int volumeCount,
+        long capacityBytes,
+        long freeBytes,
+        long liveBytes,
+        long repairedBytes,
+        int corruptBlobCount) {
+      this(
+          info,
+          health,
+          groupCount,
+          volumeCount,
+          capacityBytes,
+          freeBytes,
+          liveBytes,
+          repairedBytes,
+          corruptBlobCount,
+          List.of());
+    }
+
     /** Returns whether decommissioning has finished, so that the process can be stopped. */
     public boolean isDrained() {
       return info.draining() && health != NodeHealth.UNKNOWN && groupCount == 0 && volumeCount == 0;

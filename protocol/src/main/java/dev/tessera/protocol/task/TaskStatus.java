@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param failure the message of the last of those, or an empty string
  * @param backlog null if the task does not measure its remaining work
  * @param bytesPerSecond the rate limit, or 0 if the task has none that can be changed
+ * @param disk the data directory on which it works, or an empty string
  */
 public record TaskStatus(
     String name,
@@ -19,7 +20,18 @@ public record TaskStatus(
     int failureCount,
     String failure,
     @Nullable Backlog backlog,
-    long bytesPerSecond) {
+    long bytesPerSecond,
+    String disk) {
+  public TaskStatus(
+      String name,
+      long runningMillis,
+      long stepCount,
+      int failureCount,
+      String failure,
+      @Nullable Backlog backlog,
+      long bytesPerSecond) {
+    this(name, runningMillis, stepCount, failureCount, failure, backlog, bytesPerSecond, "");
+  }
 
   /** The remaining work, in a {@code unit} such as {@link #BYTES} or {@code "volumes"}. */
   public record Backlog(long count, String unit) {
