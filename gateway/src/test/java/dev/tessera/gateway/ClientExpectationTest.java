@@ -75,13 +75,11 @@ class ClientExpectationTest extends GatewayFixture {
 
   @ParameterizedTest
   @CsvSource({
-    "policy, 404, NoSuchBucketPolicy",
     "tagging, 404, NoSuchTagSet",
     "encryption, 404, ServerSideEncryptionConfigurationNotFoundError",
     "replication, 404, ReplicationConfigurationNotFoundError",
     "website, 404, NoSuchWebsiteConfiguration",
     "policyStatus, 200, <IsPublic>false<",
-    "publicAccessBlock, 200, <BlockPublicAcls>true<",
     "ownershipControls, 200, BucketOwnerEnforced",
     "requestPayment, 200, <Payer>BucketOwner<",
     "notification, 200, NotificationConfiguration",

@@ -3,8 +3,8 @@ package dev.tessera.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tessera.gateway.policy.SessionPolicy;
 import dev.tessera.gateway.session.Session;
-import dev.tessera.gateway.session.SessionPolicy;
 import dev.tessera.gateway.session.SessionTokens;
 import java.io.IOException;
 import java.time.Instant;

@@ -19,14 +19,16 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** A bucket registry whose local copy changes only through this gateway's own calls. */
 final class FakeRegistry implements BucketRegistry {
+  volatile CompletableFuture<?> propagation = CompletableFuture.completedFuture(true);
   final Map<String, Bucket> current = new ConcurrentSkipListMap<>();
   volatile boolean available = true;
   final List<Long> changeDeadlines = new CopyOnWriteArrayList<>();
   volatile LongSupplier deadlineSupplier = () -> 0;
-  private final Map<String, Bucket> cached = new ConcurrentHashMap<>();
+  final Map<String, Bucket> cached = new ConcurrentHashMap<>();
   private final Map<String, List<FormerBucketId>> formerIds = new ConcurrentHashMap<>();
   volatile Runnable beforeDeletion = () -> {};
   volatile Runnable beforeCreation = () -> {};
@@ -113,6 +115,11 @@ final class FakeRegistry implements BucketRegistry {
   }
 
   @Override
+  public CompletableFuture<?> awaitPropagation() {
+    return propagation;
+  }
+
+  @Override
   public CompletableFuture<Optional<Bucket>> configureBucket(
       Bucket bucket, String name, String value, long deadlineMillis) {
     changeDeadlines.add(deadlineMillis);
@@ -125,7 +132,10 @@ final class FakeRegistry implements BucketRegistry {
                 0,
                 old.deletionAttempt(),
                 old.deleting(),
-                value == null ? List.of() : List.of(new Attribute(name, value)),
+                Stream.concat(
+                        old.configuration().stream().filter(other -> !other.name().equals(name)),
+                        Stream.ofNullable(value).map(text -> new Attribute(name, text)))
+                    .toList(),
                 0,
                 old.lockPending()));
   }

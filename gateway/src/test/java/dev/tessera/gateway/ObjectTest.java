@@ -345,7 +345,7 @@ class ObjectTest extends GatewayFixture {
             sign("PUT", "/photos/key?futureFeature=1", "new"),
             sign("PUT", "/photos/key?partNumber=1", "new"),
             sign("DELETE", "/photos/key?futureFeature", ""),
-            sign("DELETE", "/photos?policy", ""),
+            sign("DELETE", "/photos?website", ""),
             sign("GET", "/photos?inventory", ""),
             sign("PUT", "/photos/key", "new", "x-amz-server-side-encryption", "AES256"),
             sign("PUT", "/photos/key", "new", "x-amz-object-lock-future", "ON"),

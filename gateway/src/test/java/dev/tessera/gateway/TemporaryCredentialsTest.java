@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tessera.gateway.policy.SessionPolicy;
 import dev.tessera.gateway.session.Session;
-import dev.tessera.gateway.session.SessionPolicy;
 import dev.tessera.gateway.session.SessionTokens;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.AccessKey.Grant;

@@ -21,6 +21,13 @@ public enum Operation {
   GET_BUCKET_CORS("GET", Target.BUCKET, "cors", ""),
   PUT_BUCKET_CORS("PUT", Target.BUCKET, "cors", ""),
   DELETE_BUCKET_CORS("DELETE", Target.BUCKET, "cors", ""),
+  GET_BUCKET_POLICY("GET", Target.BUCKET, "policy", ""),
+  PUT_BUCKET_POLICY("PUT", Target.BUCKET, "policy", ""),
+  DELETE_BUCKET_POLICY("DELETE", Target.BUCKET, "policy", ""),
+  GET_BUCKET_POLICY_STATUS("GET", Target.BUCKET, "policyStatus", ""),
+  GET_PUBLIC_ACCESS_BLOCK("GET", Target.BUCKET, "publicAccessBlock", ""),
+  PUT_PUBLIC_ACCESS_BLOCK("PUT", Target.BUCKET, "publicAccessBlock", ""),
+  DELETE_PUBLIC_ACCESS_BLOCK("DELETE", Target.BUCKET, "publicAccessBlock", ""),
   LIST_OBJECTS("GET", Target.BUCKET, "", "prefix delimiter encoding-type marker max-keys"),
   LIST_OBJECTS_V2(
       "GET",

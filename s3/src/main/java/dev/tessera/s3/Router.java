@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * Selects an operation by allowlist. An unknown sub-resource never reaches a default operation:
- * {@code PUT ?acl} would overwrite the object, and {@code DELETE ?policy} would delete the bucket.
+ * {@code PUT ?acl} would overwrite the object, and {@code DELETE ?website} would delete the bucket.
  */
 public final class Router {
   private static final Map<String, List<Operation>> OPERATIONS_BY_METHOD =

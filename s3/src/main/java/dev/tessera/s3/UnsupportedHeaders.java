@@ -21,7 +21,11 @@ public final class UnsupportedHeaders {
 
   /** Headers that are accepted only with a value that describes what the server does anyway. */
   private static final Map<String, Set<String>> ACCEPTED_VALUES =
-      Map.of("x-amz-object-ownership", Set.of("BucketOwnerEnforced"));
+      Map.of(
+          "x-amz-object-ownership",
+          Set.of("BucketOwnerEnforced"),
+          "x-amz-confirm-remove-self-bucket-access",
+          Set.of("false", "False"));
 
   private static final Set<String> LOCK_HEADERS =
       Set.of(

@@ -14,11 +14,13 @@ import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.cluster.AccessKeys;
 import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.cluster.Command;
+import dev.tessera.rpc.Futures;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -148,38 +150,24 @@ public final class KeyCommand {
 
   /** A change that can take rights away, and so waits until the storage nodes have saved it. */
   abstract static class Change extends AdminCommand {
-    private static final long POLL_MILLIS = 200;
-    private static final int MAX_POLL_COUNT = 75;
-
     @Parameters(paramLabel = "KEY", description = "The key's ID or name.")
     @Nullable String keyName;
 
     abstract Command createCommand(String keyId);
 
     @Override
-    protected final void runCommand(Connection connection, PrintWriter output)
-        throws InterruptedException {
+    protected final void runCommand(Connection connection, PrintWriter output) {
       CoordinatorAdmin admin = connection.admin();
       long version =
           admin.executeCommand(createCommand(findKeyId(admin.fetchKeys().join()))).join();
-      for (int pollCount = 0; !isPropagated(admin, version); pollCount++) {
-        if (pollCount == MAX_POLL_COUNT) {
-          throw new CommandException(
-              "The change is saved, but a majority of some group's storage nodes has not confirmed it."
-                  + " A gateway that reaches only those nodes keeps the old rights until they reach a coordinator.");
-        }
-        Thread.sleep(POLL_MILLIS);
+      try {
+        admin.awaitPropagation(version).join();
+      } catch (CompletionException e) {
+        throw new CommandException(String.valueOf(Futures.unwrap(e).getMessage()));
       }
       output.printf(
           "Saved. Every gateway enforces it within %d s.%n",
           CoordinatorClient.REVOCATION_BOUND_MILLIS / 1_000);
-    }
-
-    private static boolean isPropagated(CoordinatorAdmin admin, long version) {
-      return admin
-          .getStatus()
-          .handle((status, failure) -> failure == null && status.propagatedVersion() >= version)
-          .join();
     }
 
     private String findKeyId(Collection<AccessKey> keys) {

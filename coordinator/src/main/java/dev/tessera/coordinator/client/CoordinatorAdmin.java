@@ -59,6 +59,12 @@ public final class CoordinatorAdmin {
         .thenApply(CoordinatorRpc.CommandResult::version);
   }
 
+  /** See {@link PropagationWait}. */
+  public CompletableFuture<Empty> awaitPropagation(long version) {
+    return Futures.composeAsync(
+        () -> new PropagationWait(scheduler, connection, version).start(), scheduler);
+  }
+
   public CompletableFuture<ClusterStatus> getStatus() {
     return callLeader(CoordinatorRpc.GET_STATUS, Empty.INSTANCE);
   }

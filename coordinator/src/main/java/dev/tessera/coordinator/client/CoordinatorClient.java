@@ -268,6 +268,16 @@ public final class CoordinatorClient {
     return callFrom(loop, () -> sync.syncFromLeader().thenApply(_ -> getState()));
   }
 
+  /** See {@link BucketRegistry#awaitPropagation}. */
+  CompletableFuture<Empty> awaitPropagation(Executor loop) {
+    return callFrom(
+        loop,
+        () ->
+            sync.syncFromLeader()
+                .thenCompose(
+                    _ -> new PropagationWait(scheduler, connection, getState().version()).start()));
+  }
+
   /** See {@link BucketRegistry#fetchDeadline}. */
   CompletableFuture<Long> fetchDeadline(Executor loop) {
     return callFrom(

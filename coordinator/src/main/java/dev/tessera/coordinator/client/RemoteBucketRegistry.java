@@ -92,6 +92,11 @@ final class RemoteBucketRegistry implements BucketRegistry {
   }
 
   @Override
+  public CompletableFuture<?> awaitPropagation() {
+    return client.awaitPropagation(loop);
+  }
+
+  @Override
   public CompletableFuture<Optional<Bucket>> startDeletion(Bucket bucket, long deadlineMillis) {
     return executeCommand(
         new Command.StartDeletion(bucket.name(), bucket.id(), deadlineMillis, call));

@@ -6,6 +6,7 @@ import dev.tessera.gateway.operation.bucket.BucketOperations;
 import dev.tessera.gateway.operation.bucket.BucketSettingsOperations;
 import dev.tessera.gateway.operation.bucket.Cors;
 import dev.tessera.gateway.operation.bucket.FixedSettings;
+import dev.tessera.gateway.operation.bucket.PolicyOperations;
 import dev.tessera.gateway.operation.listing.ListObjectsOperation;
 import dev.tessera.gateway.operation.listing.UploadListing;
 import dev.tessera.gateway.operation.listing.VersionListing;
@@ -70,6 +71,7 @@ public final class Dispatcher implements RequestHandler {
   private final Copies copies;
   private final Tagging tagging;
   private final Cors cors;
+  private final PolicyOperations policies;
   private final FormUploads forms;
   private final TokenService tokenService;
   private final TenantOperations tenants;
@@ -115,7 +117,11 @@ public final class Dispatcher implements RequestHandler {
             new ChangeAuditor(backends.appendAuditEvents()));
 
     authenticator =
-        new Authenticator(accessKeys, backends.findDeletedKey(), backends.refreshAccessKeys());
+        new Authenticator(
+            accessKeys,
+            backends.buckets()::getCachedBucket,
+            backends.findDeletedKey(),
+            backends.refreshAccessKeys());
     bucketSettings = new BucketSettingsOperations(store);
     locks = new ObjectLocks(store, bucketSettings);
     tenants = new TenantOperations(store, bucketSettings, new TenantDepths(store.metadata()));
@@ -129,6 +135,7 @@ public final class Dispatcher implements RequestHandler {
     copies = new Copies(store, uploads);
     tagging = new Tagging(store);
     cors = new Cors(store, backends.buckets());
+    policies = new PolicyOperations(store, backends.buckets());
     forms = new FormUploads(store, authenticator);
     tokenService = new TokenService(authenticator, new SessionTokens());
     finisher = new RequestFinisher(store, cors, recorder);
@@ -307,6 +314,13 @@ public final class Dispatcher implements RequestHandler {
       case GET_BUCKET_CORS -> cors.getConfiguration(request);
       case PUT_BUCKET_CORS -> cors.putConfiguration(request);
       case DELETE_BUCKET_CORS -> cors.deleteConfiguration(request);
+      case GET_BUCKET_POLICY -> policies.getPolicy(request);
+      case PUT_BUCKET_POLICY -> policies.putPolicy(request);
+      case DELETE_BUCKET_POLICY -> policies.deletePolicy(request);
+      case GET_BUCKET_POLICY_STATUS -> policies.getPolicyStatus(request);
+      case GET_PUBLIC_ACCESS_BLOCK -> policies.getPublicAccessBlock(request);
+      case PUT_PUBLIC_ACCESS_BLOCK -> policies.putPublicAccessBlock(request);
+      case DELETE_PUBLIC_ACCESS_BLOCK -> policies.deletePublicAccessBlock(request);
       case GET_BUCKET_SETTING -> fixedSettings.getSetting(request);
       case GET_OBJECT_ACL -> fixedSettings.getObjectAcl(request);
       case PUT_OBJECT_ACL, PUT_BUCKET_ACL -> fixedSettings.putAcl(request);

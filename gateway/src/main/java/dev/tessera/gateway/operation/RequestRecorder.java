@@ -70,7 +70,7 @@ public final class RequestRecorder {
     timer.record(elapsedNanos, TimeUnit.NANOSECONDS);
     if (sampler != null
         && request != null
-        && request.accessKey != null
+        && (request.accessKey != null || request.isPublicRead())
         && request.operation != null
         && !request.head.bucket().isEmpty()
         && ThreadLocalRandom.current().nextInt(sampler.period) == 0) {
@@ -101,7 +101,7 @@ public final class RequestRecorder {
     return new RequestSample(
         head.bucket(),
         head.key().isEmpty() ? head.getParameter("prefix", "") : head.key(),
-        request.getAccessKey().id(),
+        request.accessKey == null ? request.formatUserId() : request.accessKey.id(),
         session == null ? "" : session.name(),
         session == null ? 0 : session.expirationSeconds(),
         Math.max(0, bodyLength)

@@ -7,9 +7,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.tessera.gateway.operation.request.Authenticator;
 import dev.tessera.gateway.operation.request.Failures;
 import dev.tessera.gateway.operation.request.Request;
-import dev.tessera.gateway.session.PolicyParser;
+import dev.tessera.gateway.policy.SessionPolicy;
 import dev.tessera.gateway.session.Session;
-import dev.tessera.gateway.session.SessionPolicy;
 import dev.tessera.gateway.session.SessionTokens;
 import dev.tessera.s3.Decimals;
 import dev.tessera.s3.QueryParameter;
@@ -86,7 +85,7 @@ record TokenService(Authenticator authenticator, SessionTokens tokens) {
     return new Session(
         name,
         System.currentTimeMillis() / 1000 + durationSeconds,
-        policy == null ? SessionPolicy.UNRESTRICTED : PolicyParser.parsePolicy(policy));
+        policy == null ? SessionPolicy.UNRESTRICTED : SessionPolicy.parse(policy));
   }
 
   private S3Response issueCredentials(Request request, Map<String, String> parameters) {

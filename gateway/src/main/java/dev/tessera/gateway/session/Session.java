@@ -1,5 +1,6 @@
 package dev.tessera.gateway.session;
 
+import dev.tessera.gateway.policy.SessionPolicy;
 import dev.tessera.s3.S3Error;
 import java.util.regex.Pattern;
 

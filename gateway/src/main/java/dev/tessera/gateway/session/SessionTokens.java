@@ -2,6 +2,7 @@ package dev.tessera.gateway.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tessera.gateway.policy.PolicyParser;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.MalformedMessageException;
@@ -25,7 +26,7 @@ public final class SessionTokens {
   private static final String ID_PREFIX = "TT";
   private static final int ID_RANDOM_BYTES = 9;
   private static final int SECRET_BYTES = 20;
-  private static final int MAX_TOKEN_LENGTH = 2 * PolicyParser.MAX_POLICY_BYTES;
+  private static final int MAX_TOKEN_LENGTH = 2 * PolicyParser.MAX_SESSION_POLICY_BYTES;
 
   private static final int MAX_CACHED_SESSION_COUNT = 4096;
   private static final int MAX_CACHED_TEXT_LENGTH = 1024;

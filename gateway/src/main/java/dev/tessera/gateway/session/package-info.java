@@ -1,4 +1,4 @@
-/** Temporary credentials: their tokens and session policies. */
+/** Temporary credentials: sessions and their tokens. */
 @NullMarked
 package dev.tessera.gateway.session;
 

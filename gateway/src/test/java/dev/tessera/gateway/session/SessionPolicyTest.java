@@ -3,6 +3,8 @@ package dev.tessera.gateway.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessera.gateway.policy.Effect;
+import dev.tessera.gateway.policy.SessionPolicy;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.Action;
 import dev.tessera.s3.QueryParameter;
@@ -71,7 +73,10 @@ class SessionPolicyTest {
             "",
             QueryParameter.parseAll(query),
             new RequestHeaders());
-    assertThat(policy.allowsAction(Action.LIST_BUCKET, "photos", "", listing)).isEqualTo(expected);
+    Effect effect =
+        policy.evaluateAction(
+            Action.LIST_BUCKET, "photos", "", key -> listing.getParameter(key.getLocalName(), ""));
+    assertThat(effect == Effect.ALLOW).isEqualTo(expected);
   }
 
   @Test
@@ -82,9 +87,9 @@ class SessionPolicyTest {
                 + "{'Effect':'Allow','Action':'s3:*Object','Resource':'arn:aws:s3:::photos/a'}");
     assertThat(Action.values())
         .hasSizeLessThanOrEqualTo(Long.SIZE)
-        .filteredOn(action -> policy.allowsAction(action, "photos", "a", null))
+        .filteredOn(action -> policy.allowsAction(action, "photos", "a"))
         .containsExactly(Action.GET_OBJECT, Action.PUT_OBJECT);
-    assertThat(policy.allowsAction(Action.GET_OBJECT, "photos", "ab", null)).isFalse();
+    assertThat(policy.allowsAction(Action.GET_OBJECT, "photos", "ab")).isFalse();
   }
 
   @Test
@@ -104,6 +109,6 @@ class SessionPolicyTest {
   }
 
   private static SessionPolicy parseStatements(String statements) {
-    return PolicyParser.parsePolicy(("{'Statement':[" + statements + "]}").replace('\'', '"'));
+    return SessionPolicy.parse(("{'Statement':[" + statements + "]}").replace('\'', '"'));
   }
 }

@@ -2,6 +2,7 @@ package dev.tessera.gateway.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.gateway.policy.SessionPolicy;
 import dev.tessera.protocol.cluster.AccessKey;
 import java.util.List;
 import org.junit.jupiter.api.Test;

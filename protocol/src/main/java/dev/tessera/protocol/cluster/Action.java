@@ -55,7 +55,14 @@ public enum Action {
   // A grant may name the following actions from wire version 4.
   GET_BUCKET_TENANTS("GetBucketTenants", Scope.BUCKET_SUMMARY, Permission.NONE),
   PUT_BUCKET_TENANTS("PutBucketTenants", Scope.BUCKET, Permission.ADMIN),
-  PUT_TENANT_QUOTA("PutTenantQuota", Scope.BUCKET, Permission.ADMIN);
+  PUT_TENANT_QUOTA("PutTenantQuota", Scope.BUCKET, Permission.ADMIN),
+  GET_BUCKET_POLICY("GetBucketPolicy", Scope.BUCKET, Permission.ADMIN),
+  PUT_BUCKET_POLICY("PutBucketPolicy", Scope.BUCKET, Permission.ADMIN),
+  DELETE_BUCKET_POLICY("DeleteBucketPolicy", Scope.BUCKET, Permission.ADMIN),
+  GET_BUCKET_POLICY_STATUS("GetBucketPolicyStatus", Scope.BUCKET_SUMMARY, Permission.NONE),
+  GET_BUCKET_PUBLIC_ACCESS_BLOCK(
+      "GetBucketPublicAccessBlock", Scope.BUCKET_SUMMARY, Permission.NONE),
+  PUT_BUCKET_PUBLIC_ACCESS_BLOCK("PutBucketPublicAccessBlock", Scope.BUCKET, Permission.ADMIN);
 
   /** What an action applies to, which decides the grants that can allow it. */
   public enum Scope {

@@ -2,6 +2,7 @@ package dev.tessera.protocol.cluster;
 
 import dev.tessera.protocol.object.Attribute;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bucket in the coordinator's registry.
@@ -41,6 +42,16 @@ public record Bucket(
         configuration,
         deletionDeadlineMillis,
         false);
+  }
+
+  /** Returns the configuration document with that name, or null. */
+  public @Nullable String findDocument(String documentName) {
+    for (int index = 0; index < configuration.size(); index++) {
+      if (configuration.get(index).name().equals(documentName)) {
+        return configuration.get(index).value();
+      }
+    }
+    return null;
   }
 
   public Bucket withLockPending(boolean isPending) {

@@ -62,6 +62,12 @@ public interface BucketRegistry {
       Bucket bucket, String name, @Nullable String value, long deadlineMillis);
 
   /**
+   * Completes when no gateway can renew the lease on its access keys without every change that was
+   * committed before the call.
+   */
+  CompletableFuture<?> awaitPropagation();
+
+  /**
    * Starts a deletion attempt, or extends the deadline of an undecided one, and returns the bucket.
    * Nothing if it is gone.
    */

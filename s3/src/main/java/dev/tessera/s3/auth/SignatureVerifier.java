@@ -23,7 +23,7 @@ import java.util.Set;
  */
 public final class SignatureVerifier {
   public static final String ALGORITHM = "AWS4-HMAC-SHA256";
-  static final String SIGNATURE_PARAMETER = "X-Amz-Signature";
+  public static final String SIGNATURE_PARAMETER = "X-Amz-Signature";
   private static final AsciiString ALGORITHM_LINE = AsciiString.of(ALGORITHM + "\n");
   private static final Set<String> SIGNING_PARAMETERS =
       Set.of(

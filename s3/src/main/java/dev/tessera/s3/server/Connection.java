@@ -410,6 +410,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     }
   }
 
+  boolean usesTls() {
+    return channel.pipeline().get(SslHandler.class) != null;
+  }
+
   private void shutDownOutput() {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     (tls == null ? channel.newSucceededFuture() : tls.closeOutbound())

@@ -71,6 +71,11 @@ public final class Exchange {
     return body;
   }
 
+  /** Returns whether the connection to this gateway is encrypted. */
+  public boolean usesTls() {
+    return connection.usesTls();
+  }
+
   public String getRequestId() {
     return requestId;
   }

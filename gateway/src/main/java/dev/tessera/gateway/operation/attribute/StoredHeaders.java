@@ -41,6 +41,9 @@ public final class StoredHeaders {
   private static final int MAX_CONTENT_HEADER_BYTES = 8192;
   private static final AsciiString DEFAULT_CONTENT_TYPE = AsciiString.cached("binary/octet-stream");
 
+  /** A CDN can cache a public object, and serves one that was removed only briefly. */
+  private static final AsciiString PUBLIC_CACHE_CONTROL = AsciiString.cached("public, max-age=10");
+
   private StoredHeaders() {}
 
   public static List<Attribute> extractHeaders(S3Request request) {
@@ -78,7 +81,8 @@ public final class StoredHeaders {
   }
 
   /** Sets the stored headers, then the {@code response-*} overrides of {@code request}. */
-  public static void applyHeaders(List<Attribute> stored, S3Request request, S3Response response) {
+  public static void applyHeaders(
+      List<Attribute> stored, S3Request request, boolean isSigned, S3Response response) {
     boolean notModified = response.getStatus() == 304;
     if (!notModified) {
       response.setHeader(HttpHeaderNames.CONTENT_TYPE, DEFAULT_CONTENT_TYPE);
@@ -87,7 +91,9 @@ public final class StoredHeaders {
     if (isFromBrowser(request)
         && stored.stream().noneMatch(header -> header.name().equals("expires"))
         && request.getParameter("response-expires") == null) {
-      response.setHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE);
+      response.setHeader(
+          HttpHeaderNames.CACHE_CONTROL,
+          isSigned ? HttpHeaderValues.NO_CACHE : PUBLIC_CACHE_CONTROL);
     }
     for (Attribute header : stored) {
       if (!notModified || !header.name().startsWith("content-")) {

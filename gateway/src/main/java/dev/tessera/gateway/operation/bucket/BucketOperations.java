@@ -127,7 +127,7 @@ public record BucketOperations(
     return Authorizer.hasAnyGrant(request, name)
         && (session == null
             || session.policy().namesAnyKey(Action.PUT_OBJECT, name)
-            || session.policy().allowsAction(Action.LIST_BUCKET, name, "", null))
+            || session.policy().allowsAction(Action.LIST_BUCKET, name, ""))
         && !Authorizer.isAllowed(request, Action.CREATE_BUCKET, name, "");
   }
 

@@ -2,17 +2,13 @@ package dev.tessera.gateway.operation.bucket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import dev.tessera.gateway.operation.request.Failures;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Store;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.BucketRegistry;
-import dev.tessera.protocol.object.Attribute;
-import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.netty.ThrottledLog;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
@@ -33,6 +29,7 @@ public final class Cors {
 
   private final Store store;
   private final BucketRegistry registry;
+  private final BucketDocuments documents;
   private final LoadingCache<String, CorsConfiguration> parsedDocuments =
       Caffeine.newBuilder()
           .maximumSize(MAX_CACHED_CONFIGURATIONS)
@@ -42,12 +39,12 @@ public final class Cors {
   public Cors(Store store, BucketRegistry registry) {
     this.store = store;
     this.registry = registry;
+    this.documents = new BucketDocuments(store);
   }
 
   public CompletableFuture<S3Response> getConfiguration(Request request) {
-    return store
-        .buckets()
-        .fetchBucket(request.head.bucket())
+    return documents
+        .fetchBucket(request)
         .thenApply(bucket -> {
           CorsConfiguration configuration = findConfiguration(bucket);
           if (configuration == null) {
@@ -114,26 +111,11 @@ public final class Cors {
 
   private CompletableFuture<S3Response> storeConfiguration(
       Request request, @Nullable String document, int status) {
-    return store
-        .buckets()
-        .fetchBucket(request.head.bucket())
-        .thenCompose(bucket ->
-            store
-                .bucketChanges()
-                .fetchDeadline(request)
-                .thenCompose(deadlineMillis ->
-                    store
-                        .bucketChanges()
-                        .getRegistry(request)
-                        .configureBucket(bucket, CONFIGURATION_NAME, document, deadlineMillis)))
-        .exceptionallyCompose(failure ->
-            failedFuture(
-                RpcException.hasCode(failure, RpcException.Code.INVALID)
-                    ? S3Error.INVALID_REQUEST.withMessage(
-                        "The cluster has reached its limit of configuration bytes.")
-                    : failure))
-        .thenApply(bucket ->
-            bucket.map(_ -> new S3Response(status)).orElseThrow(Failures::createNoSuchBucket));
+    return documents
+        .fetchBucket(request)
+        .thenCompose(
+            bucket -> documents.storeDocument(request, bucket, CONFIGURATION_NAME, document))
+        .thenApply(_ -> new S3Response(status));
   }
 
   /** A {@code document} that does not parse has no rules, and so allows no origin. */
@@ -148,13 +130,7 @@ public final class Cors {
   }
 
   private @Nullable CorsConfiguration findConfiguration(@Nullable Bucket bucket) {
-    if (bucket != null) {
-      for (Attribute document : bucket.configuration()) {
-        if (document.name().equals(CONFIGURATION_NAME)) {
-          return parsedDocuments.get(document.value());
-        }
-      }
-    }
-    return null;
+    String document = bucket == null ? null : bucket.findDocument(CONFIGURATION_NAME);
+    return document == null ? null : parsedDocuments.get(document);
   }
 }

@@ -66,17 +66,9 @@ public record FixedSettings(Store store, BucketOperations buckets) {
               .openElement("Rule")
               .writeElement("ObjectOwnership", "BucketOwnerEnforced")
               .closeElement("Rule");
-      case POLICY_STATUS -> new XmlWriter("PolicyStatus").writeElement("IsPublic", false);
-      case PUBLIC_ACCESS_BLOCK ->
-          new XmlWriter("PublicAccessBlockConfiguration")
-              .writeElement("BlockPublicAcls", true)
-              .writeElement("IgnorePublicAcls", true)
-              .writeElement("BlockPublicPolicy", true)
-              .writeElement("RestrictPublicBuckets", true);
       case REQUEST_PAYMENT ->
           new XmlWriter("RequestPaymentConfiguration").writeElement("Payer", "BucketOwner");
       case ENCRYPTION -> throw createAbsence(setting, S3Error.ENCRYPTION_CONFIGURATION_NOT_FOUND);
-      case POLICY -> throw createAbsence(setting, S3Error.NO_SUCH_BUCKET_POLICY);
       case REPLICATION -> throw createAbsence(setting, S3Error.REPLICATION_CONFIGURATION_NOT_FOUND);
       case TAGGING -> throw createAbsence(setting, S3Error.NO_SUCH_TAG_SET);
       case WEBSITE -> throw createAbsence(setting, S3Error.NO_SUCH_WEBSITE_CONFIGURATION);

@@ -66,6 +66,7 @@ public record FormUploads(Store store, Authenticator authenticator) {
       Request request, MultipartForm form, Map<String, String> fields, PostPolicy policy) {
     String name = PostPolicy.getField(fields, "key");
     S3Request put = toPutRequest(request.head, name, fields);
+    request.formHead = put;
     request.checkAuthorization(
         () -> Authorizer.authorizeRequest(request, Operation.POST_OBJECT, put));
     UnsupportedHeaders.checkRequest(put, Operation.POST_OBJECT);

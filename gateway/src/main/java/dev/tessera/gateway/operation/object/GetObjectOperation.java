@@ -142,7 +142,7 @@ public final class GetObjectOperation extends ReadOperation
     if (request.operation == Operation.GET_OBJECT_ATTRIBUTES) {
       request.sendResponse(ObjectAttributes.createResponse(request.head, object, isModified));
     } else if (!isModified) {
-      request.sendResponse(ObjectHeaders.createNotModified(request.head, object));
+      request.sendResponse(ObjectHeaders.createNotModified(request, object));
     } else {
       ByteRange partial = ObjectHeaders.findRange(request.head, range, object);
       S3Response head = ObjectHeaders.createHead(request, object, partial, includesChecksum);

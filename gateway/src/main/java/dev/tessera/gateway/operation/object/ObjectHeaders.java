@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class ObjectHeaders {
   private ObjectHeaders() {}
 
-  static S3Response createNotModified(S3Request head, ObjectRecord object) {
+  static S3Response createNotModified(Request request, ObjectRecord object) {
     S3Response response = createResponse(304, object);
-    StoredHeaders.applyHeaders(object.headers(), head, response);
+    StoredHeaders.applyHeaders(object.headers(), request.head, request.accessKey != null, response);
     return response;
   }
 
@@ -41,7 +41,7 @@ final class ObjectHeaders {
     boolean isPartial = partial != null && partial.length() > 0;
     S3Response response = createResponse(isPartial ? 206 : 200, object);
     response.setHeader(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
-    StoredHeaders.applyHeaders(object.headers(), head, response);
+    StoredHeaders.applyHeaders(object.headers(), head, request.accessKey != null, response);
     if (isPartial) {
       response.setHeader(HttpHeaderNames.CONTENT_RANGE, range.formatContentRange(summary.size()));
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.session.SessionTokens;
 import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.s3.AmzHeaders;
@@ -17,6 +18,8 @@ import dev.tessera.s3.auth.PayloadSigning;
 import dev.tessera.s3.auth.SignatureClaim;
 import dev.tessera.s3.auth.SignatureVerifier;
 import dev.tessera.s3.browser.PostPolicy;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,29 +35,70 @@ public final class Authenticator {
   private final SignatureVerifier stsVerifier = new SignatureVerifier("sts");
   private final SessionTokens tokens = new SessionTokens();
   private final Function<String, @Nullable AccessKey> accessKeys;
+  private final Function<String, @Nullable Bucket> buckets;
   private final Function<String, @Nullable AccessKey> deletedKeys;
   private final Supplier<CompletableFuture<?>> refreshAccessKeys;
 
   public Authenticator(
       Function<String, @Nullable AccessKey> accessKeys,
+      Function<String, @Nullable Bucket> buckets,
       Function<String, @Nullable AccessKey> deletedKeys,
       Supplier<CompletableFuture<?>> refreshAccessKeys) {
     this.accessKeys = accessKeys;
+    this.buckets = buckets;
     this.deletedKeys = deletedKeys;
     this.refreshAccessKeys = refreshAccessKeys;
   }
 
   /**
    * Gives {@code request} its access key and its body the signed framing, or throws. Returns false
-   * if the key is unknown here; then call {@link #authenticateAfterRefresh}.
+   * if the key is unknown here; then call {@link #authenticateAfterRefresh}. An unsigned read of an
+   * object passes without a key, and only a bucket policy can authorize it.
    */
   public boolean tryAuthenticate(Request request) {
-    return authenticateRequest(request, this::findCachedKey);
+    return isUnsignedRead(request.head)
+        ? isKeySetCurrent()
+        : authenticateRequest(request, this::findCachedKey);
   }
 
   /** Serves a key that was just created, or a gateway whose key set is outdated. */
   public CompletableFuture<?> authenticateAfterRefresh(Request request) {
-    return refreshAccessKeys.get().thenRun(() -> authenticateRequest(request, this::getKey));
+    return refreshAccessKeys
+        .get()
+        .thenRun(() -> {
+          if (isUnsignedRead(request.head)) {
+            checkKeySet();
+          } else {
+            authenticateRequest(request, this::getKey);
+          }
+        });
+  }
+
+  private static boolean isUnsignedRead(S3Request head) {
+    return !head.headers().contains(HttpHeaderNames.AUTHORIZATION)
+        && !head.key().isEmpty()
+        && (head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD))
+        && head.getParameter(SignatureVerifier.SIGNATURE_PARAMETER) == null
+        && head.getParameter(LegacySignature.ACCESS_KEY_PARAMETER) == null;
+  }
+
+  /** Throws unless the lease on the access keys holds. It covers the buckets' policies too. */
+  private void checkKeySet() {
+    var _ = accessKeys.apply("");
+  }
+
+  private boolean isKeySetCurrent() {
+    try {
+      checkKeySet();
+      return true;
+    } catch (RpcException outdatedKeySet) {
+      return false;
+    }
+  }
+
+  /** Returns the local copy of a bucket, which is at least as new as the keys that were found. */
+  @Nullable Bucket findBucket(String name) {
+    return buckets.apply(name);
   }
 
   /**

@@ -1,5 +1,8 @@
 package dev.tessera.gateway.operation.request;
 
+import dev.tessera.gateway.policy.BucketPolicies;
+import dev.tessera.gateway.policy.BucketPolicy;
+import dev.tessera.gateway.policy.Effect;
 import dev.tessera.gateway.session.Session;
 import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.Action;
@@ -8,11 +11,19 @@ import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.S3Request;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Maps requests to actions, and allows only what both a grant and any session policy allow. */
+/**
+ * Maps requests to actions, and allows what a grant and any session policy allow, unless the
+ * bucket's policy denies it. That policy can also make reads public.
+ */
 public final class Authorizer {
+  private static final Set<Action> POLICY_ACTIONS =
+      EnumSet.of(Action.GET_BUCKET_POLICY, Action.PUT_BUCKET_POLICY, Action.DELETE_BUCKET_POLICY);
+
   private Authorizer() {}
 
   /** Checks the path and headers of {@code head}. Operations check the other keys that it names. */
@@ -26,7 +37,10 @@ public final class Authorizer {
             action.getScope() == Action.Scope.LISTING
                 ? head.getParameter("prefix", "")
                 : head.key();
-        requireAction(request, action, head.bucket(), name);
+        if (!isAllowed(request, action, head.bucket(), name)
+            && !PublicReads.tryAuthorize(request, action)) {
+          throw createDenial(request, action, head.bucket());
+        }
         if (!operation.isReadOnly()) {
           authorizeHeaders(request, action, head, name);
         } else if (operation == Operation.GET_OBJECT_ATTRIBUTES) {
@@ -83,8 +97,11 @@ public final class Authorizer {
    */
   public static boolean isAllowed(Request request, Action action, String bucket, String name) {
     Session session = request.session;
-    S3Request listing = action.getScope() == Action.Scope.LISTING ? request.head : null;
-    if (session != null && !session.policy().allowsAction(action, bucket, name, listing)) {
+    ActionContext context = new ActionContext(request, action);
+    if (request.accessKey == null
+        || (session != null
+            && session.policy().evaluateAction(action, bucket, name, context) != Effect.ALLOW)
+        || isDeniedByBucket(context, action, bucket, name)) {
       return false;
     }
     List<Grant> grants = request.getAccessKey().grants();
@@ -96,11 +113,29 @@ public final class Authorizer {
     return action.getScope() == Action.Scope.SERVICE;
   }
 
+  private static boolean isDeniedByBucket(
+      ActionContext context, Action action, String bucket, String name) {
+    BucketPolicy policy = BucketPolicies.getEffectivePolicy(context.request().findBucket(bucket));
+    return !policy.isEmpty()
+        && policy.evaluateAction(action, bucket, name, context) == Effect.DENY
+        && !(POLICY_ACTIONS.contains(action) && isClusterAdministrator(context.request()));
+  }
+
+  /** Such a caller can repair a policy that denies everything, like Amazon's root user. */
+  private static boolean isClusterAdministrator(Request request) {
+    return request.session == null
+        && request.getAccessKey().grants().stream()
+            .anyMatch(grant -> grant.allowsAction(Action.PUT_BUCKET_POLICY, "*", ""));
+  }
+
   public static boolean hasAnyGrant(Request request, String bucket) {
     return request.getAccessKey().grants().stream().anyMatch(grant -> grant.coversBucket(bucket));
   }
 
   public static S3Exception createDenial(Request request, Action action, String bucket) {
+    if (request.accessKey == null) {
+      return S3Error.ACCESS_DENIED.withMessage("The request is not signed.");
+    }
     return S3Error.ACCESS_DENIED.withMessage(
         "%s is not allowed action=%s for this request on bucket=%s."
             .formatted(request.describeCaller(), action.getPolicyName(), bucket));
@@ -152,6 +187,13 @@ public final class Authorizer {
       case GET_BUCKET_TENANTS -> Action.GET_BUCKET_TENANTS;
       case PUT_BUCKET_TENANTS -> Action.PUT_BUCKET_TENANTS;
       case PUT_TENANT_QUOTA, DELETE_TENANT_QUOTA -> Action.PUT_TENANT_QUOTA;
+      case GET_BUCKET_POLICY -> Action.GET_BUCKET_POLICY;
+      case PUT_BUCKET_POLICY -> Action.PUT_BUCKET_POLICY;
+      case DELETE_BUCKET_POLICY -> Action.DELETE_BUCKET_POLICY;
+      case GET_BUCKET_POLICY_STATUS -> Action.GET_BUCKET_POLICY_STATUS;
+      case GET_PUBLIC_ACCESS_BLOCK -> Action.GET_BUCKET_PUBLIC_ACCESS_BLOCK;
+      case PUT_PUBLIC_ACCESS_BLOCK, DELETE_PUBLIC_ACCESS_BLOCK ->
+          Action.PUT_BUCKET_PUBLIC_ACCESS_BLOCK;
       case GET_BUCKET_CORS -> Action.GET_BUCKET_CORS;
       case PUT_BUCKET_CORS, DELETE_BUCKET_CORS -> Action.PUT_BUCKET_CORS;
       case HEAD_BUCKET, GET_BUCKET_SETTING, DELETE_OBJECTS, PREFLIGHT, ASSUME_ROLE ->
@@ -190,8 +232,8 @@ public final class Authorizer {
   private static void requireBucketAccess(Request request, String bucket) {
     Session session = request.session;
     if (!hasAnyGrant(request, bucket)
-        || (session != null
-            && !session.policy().allowsAction(Action.LIST_BUCKET, bucket, "", null))) {
+        || (session != null && !session.policy().allowsAction(Action.LIST_BUCKET, bucket, ""))
+        || isDeniedByBucket(new ActionContext(request, null), Action.LIST_BUCKET, bucket, "")) {
       throw createDenial(request, Action.LIST_BUCKET, bucket);
     }
   }

@@ -66,6 +66,7 @@ public abstract class BucketOperation implements Traceable {
 
   private void startAttempt(Bucket bucket) {
     try {
+      PublicReads.checkBucket(request, bucket);
       start(bucket);
     } catch (RuntimeException | Error failure) {
       fail(failure);

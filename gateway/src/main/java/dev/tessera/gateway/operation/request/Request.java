@@ -11,6 +11,7 @@ import dev.tessera.gateway.operation.retry.ClientProfile;
 import dev.tessera.gateway.session.Session;
 import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.cluster.AccessKey;
+import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.object.LostDates;
 import dev.tessera.s3.Operation;
@@ -35,8 +36,17 @@ public final class Request implements Requester, ClientConnection, Caller {
 
   public final RequestTrace trace = new RequestTrace(startNanos);
   public S3Request head;
+
+  /** The PUT that the fields of a form upload stand for. */
+  public @Nullable S3Request formHead;
+
   public @Nullable Operation operation;
+
+  /** Null before the authentication, and for an unsigned read. */
   public @Nullable AccessKey accessKey;
+
+  /** The ID of the bucket whose policy alone has allowed this read, or 0. */
+  long publicBucketId;
 
   /** Set if temporary credentials signed the request. {@link #accessKey} is then their parent. */
   public @Nullable Session session;
@@ -67,9 +77,6 @@ public final class Request implements Requester, ClientConnection, Caller {
   private final List<Runnable> authorizationChecks = new ArrayList<>(2);
   private boolean hasOutcome;
 
-  /** The state of the access key that has passed all {@link #authorizationChecks}. */
-  private @Nullable AccessKey authorizedKey;
-
   public Request(
       Exchange exchange, S3Request head, Authenticator authenticator, Responder responder) {
     this.responder = responder;
@@ -93,7 +100,7 @@ public final class Request implements Requester, ClientConnection, Caller {
 
   public void sendError(Throwable failure) {
     if (recordOutcome()) {
-      responder.sendError(this, failure);
+      responder.sendError(this, PublicReads.maskFailure(this, failure));
     }
   }
 
@@ -146,13 +153,13 @@ public final class Request implements Requester, ClientConnection, Caller {
   /** Runs {@code check}, which throws to deny, now and in each {@link #recheckAuthorization}. */
   public void checkAuthorization(Runnable check) {
     check.run();
-    if (authorizationChecks.isEmpty()) {
-      authorizedKey = accessKey;
-    }
     authorizationChecks.add(check);
   }
 
-  /** Fails unless the access key, in its current state, still allows this request. */
+  /**
+   * Fails unless the access key and the buckets' policies, in their current state, still allow this
+   * request.
+   */
   public CompletableFuture<?> recheckAuthorization() {
     return authenticator.findKey(getAccessKey().id()).thenAccept(this::authorizeWithKey);
   }
@@ -174,12 +181,25 @@ public final class Request implements Requester, ClientConnection, Caller {
       retryState.checkDuration();
     }
     checkSessionExpiration();
-    if (!current.equals(authorizedKey)) {
-      accessKey = current;
-      authorizedKey = null;
-      authorizationChecks.forEach(Runnable::run);
-      authorizedKey = current;
+    accessKey = current;
+    authorizationChecks.forEach(Runnable::run);
+  }
+
+  /** See {@link Authenticator#findBucket}. */
+  @Nullable Bucket findBucket(String name) {
+    return authenticator.findBucket(name);
+  }
+
+  public boolean isPublicRead() {
+    return publicBucketId != 0;
+  }
+
+  /** Returns {@code aws:userid}. For a session, that is the {@code AssumedRoleId}. */
+  public String formatUserId() {
+    if (accessKey == null) {
+      return "anonymous";
     }
+    return session == null ? accessKey.id() : accessKey.id() + ":" + session.name();
   }
 
   /** See {@link Authenticator#identifyDeletedKey}. */
@@ -214,7 +234,10 @@ public final class Request implements Requester, ClientConnection, Caller {
 
   @Override
   public int hashUser() {
-    int keyHash = getAccessKey().id().hashCode();
+    if (accessKey == null) {
+      return ANONYMOUS_USER;
+    }
+    int keyHash = accessKey.id().hashCode();
     // An application may give all of its sessions one name.
     return session == null
         ? keyHash

@@ -32,6 +32,10 @@ public final class RetryPolicy {
           Operation.PUT_BUCKET_LIFECYCLE_CONFIGURATION,
           Operation.DELETE_BUCKET_LIFECYCLE,
           Operation.PUT_BUCKET_TENANTS,
+          Operation.PUT_BUCKET_POLICY,
+          Operation.DELETE_BUCKET_POLICY,
+          Operation.PUT_PUBLIC_ACCESS_BLOCK,
+          Operation.DELETE_PUBLIC_ACCESS_BLOCK,
           Operation.PUT_BUCKET_CORS,
           Operation.DELETE_BUCKET_CORS);
 
