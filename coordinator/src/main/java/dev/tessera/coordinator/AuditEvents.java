@@ -71,6 +71,8 @@ final class AuditEvents {
       case StateChange.RemoveNode(int nodeId) ->
           findNode(nodeId).ifPresent(node -> addNodeEvent("RemoveNode", node));
       case StateChange.PutGroup(GroupPlacement group) -> describeGroup(group);
+      case StateChange.SetMasterKeyId(int id) ->
+          addEvent(Category.KEY, "ActivateMasterKey", "cluster", "id=%08x".formatted(id));
       case StateChange.RaiseWireVersion(int version) ->
           addEvent(Category.NODE, "RaiseWireVersion", "cluster", "version=" + version);
       case StateChange.PutErasure(ErasureState erasure) -> {

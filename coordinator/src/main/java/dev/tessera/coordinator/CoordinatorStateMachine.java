@@ -255,6 +255,7 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
           case StateChange.RemoveBucket remove -> "b" + remove.name();
           case StateChange.PutFormerIds put -> "f" + put.name();
           case StateChange.PutDeletedKey put -> "d" + put.keyId();
+          case StateChange.SetMasterKeyId _ -> "m";
           case StateChange.RaiseWireVersion _ -> "w";
           case StateChange.PutErasure _ -> "e";
         };

@@ -189,6 +189,12 @@ final class BatchTransaction {
           expireUpload(expire, settings);
       case Mutation.CountTenant _, Mutation.PurgeTenant _ ->
           MutationResult.of(tenants.applyMutation(findTenantSettings(key), mutation));
+      // The deletion of a closed bucket may still be undone.
+      case Mutation.RewrapKey rewrap ->
+          MutationResult.of(
+              rewrap.stored().versionId() == null
+                  ? uploads.rewrapKey(rewrap)
+                  : versions.rewrapKey(rewrap));
       case Mutation _ when fence.closed() -> MutationResult.of(MutationStatus.BUCKET_CLOSED);
       case Mutation.CheckAttempt _ -> MutationResult.OK;
       case Mutation _ when isOverwritten && fence.isVersioned() ->

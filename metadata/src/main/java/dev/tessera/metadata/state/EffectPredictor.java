@@ -5,6 +5,7 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.object.Encryption;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.VersionId;
@@ -75,6 +76,7 @@ record EffectPredictor(ObjectChanges objects, VersionRows versions, UploadChange
   /** A stored lock may be the bucket's default, which only a new version gets. */
   private static boolean hasEqualContent(ObjectRecord stored, ObjectRecord object) {
     return stored.summary().etag().equals(object.summary().etag())
+        && Encryption.hasSameType(stored.content().encryption(), object.content().encryption())
         && stored.headers().equals(object.headers())
         && stored.tags().equals(object.tags())
         && Objects.equals(stored.checksum(), object.checksum())

@@ -8,6 +8,7 @@ import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.metadata.state.row.ValueBuffer;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
@@ -37,6 +38,20 @@ final class UploadChanges {
         RowKeys.getUploadRow(key, upload.uploadId()),
         RowCodecs.UPLOAD.encode(new Upload(key, upload, List.of())));
     onChange.accept(new RecordChange.Upload(key, upload.uploadId(), /* exists= */ true));
+  }
+
+  MutationStatus rewrapKey(Mutation.RewrapKey mutation) {
+    byte[] row = RowKeys.getUploadRow(mutation.key(), mutation.stored().uploadId());
+    byte[] value = rows.readRow(row);
+    UploadRecord upload = value == null ? null : RowCodecs.UPLOAD.decode(value).record();
+    if (upload == null || !mutation.stored().wrappedKey().equals(upload.key())) {
+      return MutationStatus.PRECONDITION_FAILED;
+    }
+    rows.putRow(
+        row,
+        RowCodecs.UPLOAD.encode(
+            new Upload(mutation.key(), upload.withKey(mutation.newKey()), List.of())));
+    return MutationStatus.OK;
   }
 
   void putPart(ObjectKey key, String uploadId, PartRecord part) {

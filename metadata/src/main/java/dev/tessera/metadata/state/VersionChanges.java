@@ -9,6 +9,7 @@ import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.object.Content;
+import dev.tessera.protocol.object.Encryption;
 import dev.tessera.protocol.object.ObjectLock;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
@@ -211,6 +212,20 @@ final class VersionChanges {
                 object,
                 object.withLock(
                     new ObjectLock(object.getLock().retention(), mutation.legalHold()))));
+  }
+
+  /** Reports no change, because nothing is derived from a wrapped key. */
+  MutationStatus rewrapKey(Mutation.RewrapKey mutation) {
+    ObjectRecord version = findVersion(mutation.key(), mutation.stored().versionId());
+    Encryption encryption = version == null ? null : version.content().encryption();
+    if (version == null
+        || encryption == null
+        || !encryption.key().equals(mutation.stored().wrappedKey())) {
+      return MutationStatus.PRECONDITION_FAILED;
+    }
+    Encryption rewrapped = new Encryption(mutation.newKey(), encryption.parts());
+    storeVersion(mutation.key(), version.withContent(version.content().withEncryption(rewrapped)));
+    return MutationStatus.OK;
   }
 
   private boolean isNoncurrentObject(ObjectKey key, VersionId id) {

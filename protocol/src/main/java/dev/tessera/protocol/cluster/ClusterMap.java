@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param wireVersion the newest wire format version in which a node may create a message or a Raft
  *     command. It never decreases, so an old copy is safe.
  * @param erasure null until the coordinators have stored a deadline, which needs wire version 4
+ * @param masterKeyId that of the key which wraps new data keys, or 0; needs wire version 4
  */
 public record ClusterMap(
     long version,
@@ -17,7 +18,8 @@ public record ClusterMap(
     List<GroupPlacement> groups,
     List<Volume> volumes,
     int wireVersion,
-    @Nullable ErasureState erasure) {
+    @Nullable ErasureState erasure,
+    int masterKeyId) {
   public static final ClusterMap EMPTY = new ClusterMap(0, List.of(), List.of(), List.of());
 
   public ClusterMap(
@@ -31,7 +33,7 @@ public record ClusterMap(
       List<GroupPlacement> groups,
       List<Volume> volumes,
       int wireVersion) {
-    this(version, nodes, groups, volumes, wireVersion, null);
+    this(version, nodes, groups, volumes, wireVersion, null, 0);
   }
 
   /** Returns {@link #erasure}, or the default deadline while there is none. */

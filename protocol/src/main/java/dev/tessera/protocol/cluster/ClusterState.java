@@ -68,6 +68,7 @@ public record ClusterState(
     Map<String, @Nullable DeletedKey> deletedKeyEdits = new HashMap<>();
     int wireVersion = base.map.wireVersion();
     ErasureState erasure = base.map.erasure();
+    int masterKeyId = base.map.masterKeyId();
     for (StateChange change : delta.changes()) {
       switch (change) {
         case PutNode(NodeInfo node) -> nodeEdits.put(node.ref().id(), node);
@@ -83,12 +84,14 @@ public record ClusterState(
         case PutDeletedKey put -> deletedKeyEdits.put(put.keyId(), put.key());
         case RaiseWireVersion(int raised) -> wireVersion = Math.max(wireVersion, raised);
         case PutErasure put -> erasure = put.erasure();
+        case StateChange.SetMasterKeyId(int id) -> masterKeyId = id;
       }
     }
     ClusterMap nextMap = base.map;
     if (!nodeEdits.isEmpty()
         || !groupEdits.isEmpty()
         || !volumeEdits.isEmpty()
+        || masterKeyId != base.map.masterKeyId()
         || wireVersion != base.map.wireVersion()
         || !Objects.equals(erasure, base.map.erasure())) {
       nextMap =
@@ -98,7 +101,8 @@ public record ClusterState(
               editList(base.map.groups(), GroupPlacement::id, groupEdits),
               editList(base.map.volumes(), Volume::id, volumeEdits),
               wireVersion,
-              erasure);
+              erasure,
+              masterKeyId);
     }
     return new ClusterState(
         delta.clusterId(),
@@ -122,6 +126,9 @@ public record ClusterState(
     deletedKeys.forEach((keyId, key) -> changes.add(new PutDeletedKey(keyId, key)));
     if (map.wireVersion() != WireVersions.INITIAL_VERSION) {
       changes.add(new RaiseWireVersion(map.wireVersion()));
+    }
+    if (map.masterKeyId() != 0) {
+      changes.add(new StateChange.SetMasterKeyId(map.masterKeyId()));
     }
     if (map.erasure() != null) {
       changes.add(new PutErasure(map.erasure()));

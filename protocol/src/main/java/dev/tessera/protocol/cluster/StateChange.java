@@ -53,4 +53,8 @@ public sealed interface StateChange {
   /** Replaces {@link ClusterMap#erasure}. Needs wire version 4. */
   @Tag(100)
   record PutErasure(ErasureState erasure) implements StateChange {}
+
+  /** Sets {@link ClusterMap#masterKeyId}. Needs wire version 4. */
+  @Tag(94)
+  record SetMasterKeyId(int id) implements StateChange {}
 }

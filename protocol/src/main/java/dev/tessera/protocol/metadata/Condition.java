@@ -30,13 +30,13 @@ public record Condition(
 
     /**
      * Covers only what a copy writes. The replicas of a cluster that was upgraded from wire version
-     * 1 may differ in an object's time.
+     * 1 may differ in an object's time, and a rotation of the master key changes no content.
      */
     public static Source of(@Nullable VersionId versionId, ObjectRecord object) {
       ObjectRecord copied =
           new ObjectRecord(
               object.summary(),
-              object.content(),
+              object.content().withEncryption(null),
               object.headers(),
               object.tags(),
               object.checksum(),

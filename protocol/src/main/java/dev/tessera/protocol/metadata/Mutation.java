@@ -9,6 +9,7 @@ import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.Retention;
 import dev.tessera.protocol.object.UploadRecord;
 import dev.tessera.protocol.object.VersionId;
+import dev.tessera.protocol.object.WrappedKey;
 import dev.tessera.protocol.tenant.Quota;
 import dev.tessera.rpc.Tag;
 import java.util.List;
@@ -251,4 +252,16 @@ public sealed interface Mutation {
    */
   @Tag(22)
   record PurgeTenant(ObjectKey key, long beforeMillis) implements Mutation {}
+
+  /**
+   * Replaces {@code stored} by {@code newKey}, the same data key under another master key, if its
+   * row still has it. Clients see no change. Needs wire version 4.
+   */
+  @Tag(94)
+  record RewrapKey(EncryptionRpc.StoredKey stored, WrappedKey newKey) implements Mutation {
+    @Override
+    public ObjectKey key() {
+      return stored.key();
+    }
+  }
 }

@@ -63,6 +63,7 @@ public record ObjectRecord(
     int partBytes = multipart == null ? 0 : 64 * multipart.parts().size();
     return content.inlineBytes().length
         + BlobRef.ENCODED_BYTES * content.blobs().size()
+        + Encryption.estimateBytes(content.encryption())
         + Attribute.estimateBytes(headers)
         + Attribute.estimateBytes(tags)
         + partBytes;

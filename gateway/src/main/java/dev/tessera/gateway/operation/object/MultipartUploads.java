@@ -80,7 +80,8 @@ public record MultipartUploads(Store store) {
             Tagging.parseHeader(head),
             algorithm == null ? null : algorithm.name(),
             type,
-            LockDocuments.parseHeaders(head, store));
+            LockDocuments.parseHeaders(head, store),
+            null);
     return store
         .bodies()
         .readEmptyBody(request)
