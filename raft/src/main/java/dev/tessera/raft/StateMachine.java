@@ -40,6 +40,15 @@ public interface StateMachine<R> {
   }
 
   /**
+   * Returns the wall clock time before which no row names anything that has been removed, or 0.
+   * When it rises, the replica rewrites its files, which may still hold such names. It may also
+   * fall. Callable from any thread, and never ahead of the store.
+   */
+  default long getCleanedBeforeMillis() {
+    return 0;
+  }
+
+  /**
    * Applies the entry at {@code index}, which says that another replica had wrong rows. That one
    * may have served them, and applies no later entry. Like {@link #apply}, this may write once.
    */

@@ -31,6 +31,9 @@ final class Segment {
   final long firstIndex;
   final long salt;
 
+  /** Whether the file may hold bytes from before {@link SegmentLog#retireSegments}. */
+  boolean isRetired;
+
   /** The offset of each record, followed by the end of the last. */
   private int[] offsets = new int[64];
 

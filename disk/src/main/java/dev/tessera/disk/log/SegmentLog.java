@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,8 @@ public final class SegmentLog implements AutoCloseable {
   private int startedSegmentCount;
   private volatile long lastIndex;
   private volatile boolean idle;
+  private final AtomicBoolean isRetirementRequested = new AtomicBoolean();
+  private volatile boolean hasRetiredSegments;
 
   private SegmentLog(Path directory, int segmentBytes) {
     this.directory = directory;
@@ -111,12 +114,34 @@ public final class SegmentLog implements AutoCloseable {
 
   /** Appends {@code payloads} after the last index. They are durable when this returns. */
   public void append(List<byte[]> payloads) throws IOException {
-    if (getLastSegment().getEndOffset() >= segmentBytes) {
-      startSegment(lastIndex + 1, countSpareSegments() > 0 ? getFirstSegment() : null);
+    if (isRetirementRequested.get()) {
+      segments.values().forEach(segment -> segment.isRetired = true);
+      hasRetiredSegments = true;
+      isRetirementRequested.set(false);
+    }
+    Segment last = getLastSegment();
+    if (last.getEndOffset() >= segmentBytes || (last.isRetired && last.firstIndex <= lastIndex)) {
+      boolean recycles = countSpareSegments() > 0 && !getFirstSegment().isRetired;
+      startSegment(lastIndex + 1, recycles ? getFirstSegment() : null);
     }
     requireNonNull(writer).appendRecords(payloads);
     requireNonNull(syncMarker).markSegment(getLastSegment());
     lastIndex = getLastSegment().getEndIndex() - 1;
+  }
+
+  /**
+   * Makes the next appends continue in a new file, and {@link #truncatePrefix} delete the present
+   * ones instead of recycling them. Callable from any thread.
+   */
+  public void retireSegments() {
+    isRetirementRequested.set(true);
+  }
+
+  /**
+   * Returns whether a file from before {@link #retireSegments} remains. Callable from any thread.
+   */
+  public boolean hasRetiredSegments() {
+    return isRetirementRequested.get() || hasRetiredSegments;
   }
 
   /** Returns the total size of the segment files, spare ones included. */
@@ -142,9 +167,10 @@ public final class SegmentLog implements AutoCloseable {
       endLargeSegment();
     }
     startedSegmentCount = 0;
-    while (countSpareSegments() > spareCount) {
+    while (countSpareSegments() > (getFirstSegment().isRetired ? 0 : spareCount)) {
       deleteSegment(getFirstSegment());
     }
+    hasRetiredSegments = segments.values().stream().anyMatch(segment -> segment.isRetired);
   }
 
   /** Continues in a new file, so that a truncation can delete the last one. */
@@ -194,6 +220,7 @@ public final class SegmentLog implements AutoCloseable {
       DurableFiles.createFile(segment.file);
     } else {
       DurableFiles.renamePath(recycled.file, segment.file);
+      segment.isRetired = recycled.isRetired;
     }
     segments.put(firstIndex, segment);
     startedSegmentCount++;

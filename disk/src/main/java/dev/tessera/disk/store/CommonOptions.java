@@ -20,7 +20,10 @@ public final class CommonOptions {
 
   /** Returns options that the caller closes. */
   public static Options createOptions(Cache blockCache, long memtableBytes) {
-    Options options = new Options();
+    return configureOptions(new Options(), blockCache, memtableBytes);
+  }
+
+  static Options configureOptions(Options options, Cache blockCache, long memtableBytes) {
     // The options keep their own reference to the native filter.
     try (BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY)) {
       return options

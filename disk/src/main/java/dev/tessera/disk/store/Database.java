@@ -37,6 +37,7 @@ final class Database {
   final RocksDB rocks;
   final Consumer<IOException> onFailure;
   final TombstoneCompactor tombstones = new TombstoneCompactor(this);
+  final TablePurger purger = new TablePurger(this);
   final BackgroundWriter writer = new BackgroundWriter();
   final CompactionPacer pacer = new CompactionPacer();
   final ReadOptions latestOptions = new ReadOptions();
@@ -60,6 +61,7 @@ final class Database {
       rocks = RocksDB.open(databaseOptions, directory.toString());
     } catch (RocksDBException failure) {
       latestOptions.close();
+      purger.close();
       tombstones.close();
       databaseOptions.close();
       pacer.close();
@@ -203,6 +205,7 @@ final class Database {
   void close() throws IOException {
     closing = true;
     tombstones.cancelCompaction();
+    purger.cancelCompaction();
     invalidateSnapshot();
     references.release();
     try {
@@ -215,6 +218,7 @@ final class Database {
       throw new IOException("Interrupted while waiting for the store's readers", interrupted);
     }
     latestOptions.close();
+    purger.close();
     tombstones.close();
     rocks.close();
     databaseOptions.close();

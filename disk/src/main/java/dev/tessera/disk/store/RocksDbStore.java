@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
@@ -235,6 +237,54 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
       }
       return rowCount;
     });
+  }
+
+  /**
+   * Flushes the store, and returns the argument of {@link #canPurge} for the rows that have been
+   * deleted so far. Blocks.
+   */
+  public long preparePurge() {
+    flushRows(0);
+    return useDatabase(open -> open.rocks.getLatestSequenceNumber());
+  }
+
+  /** Returns whether all snapshots from before a call of {@link #preparePurge} are closed. */
+  public boolean canPurge(long sequence) {
+    return useDatabase(open -> !open.purger.hasSnapshotBefore(sequence));
+  }
+
+  /**
+   * Rewrites about {@code maxBytes} of the tables from the key {@code start} on, without their
+   * deleted rows. Returns the next start, or null at the end. Blocks.
+   */
+  public byte @Nullable [] purgeSlice(byte[] start, long maxBytes) {
+    return this.<byte @Nullable []>useDatabase(open -> open.purger.compactSlice(start, maxBytes));
+  }
+
+  /** Returns the size of the tables that {@link #purgeSlice} rewrites from {@code start} on. */
+  public long countBytesFrom(byte[] start) {
+    return useDatabase(open -> open.purger.countBytesFrom(start));
+  }
+
+  /**
+   * Returns the files that may still hold what {@link #purgeSlice} has removed: replaced tables
+   * that a cursor keeps, and the manifest. RocksDB deletes them by itself, the latter at the next
+   * flush.
+   */
+  public List<Path> listReplacedFiles() throws IOException {
+    List<Path> files = new ArrayList<>(DurableFiles.listDirectory(directory));
+    files.removeIf(
+        file -> !isTableFile(file) && !String.valueOf(file.getFileName()).startsWith("MANIFEST"));
+    return retainReplacedFiles(files);
+  }
+
+  /** Returns those of {@code files} that exist, and are no tables of the current version. */
+  public List<Path> retainReplacedFiles(List<Path> files) {
+    Set<Path> liveNames =
+        listTableFiles().stream().map(Path::getFileName).collect(Collectors.toSet());
+    return files.stream()
+        .filter(file -> !liveNames.contains(file.getFileName()) && Files.exists(file))
+        .toList();
   }
 
   /**

@@ -1,8 +1,13 @@
 package dev.tessera.disk.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import java.util.Properties;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -28,7 +33,6 @@ public final class StoreOptions implements AutoCloseable {
   /** A table with this share of tombstones is compacted at once, so that deletions free space. */
   private static final double COMPACTION_TOMBSTONE_RATIO = 0.5;
 
-  private static final long MAX_MANIFEST_BYTES = 4 << 20;
   private static final long MAX_INFO_LOG_BYTES = 1 << 20;
 
   static {
@@ -55,7 +59,9 @@ public final class StoreOptions implements AutoCloseable {
     writeBuffers = new WriteBufferManager(memoryBudgetBytes / 2, cache);
     writeOptions.setDisableWAL(true);
     long flushBytes = Math.clamp(memoryBudgetBytes / 8, MIN_FLUSH_BYTES, MAX_FLUSH_BYTES);
-    databaseOptions = CommonOptions.createOptions(cache, flushBytes / MEMTABLES_PER_FLUSH);
+    databaseOptions =
+        CommonOptions.configureOptions(
+            createManifestOptions(), cache, flushBytes / MEMTABLES_PER_FLUSH);
     databaseOptions
         .setMinWriteBufferNumberToMerge(MEMTABLES_PER_FLUSH)
         .setMaxWriteBufferNumber(MEMTABLES_PER_FLUSH * databaseOptions.maxWriteBufferNumber())
@@ -65,11 +71,25 @@ public final class StoreOptions implements AutoCloseable {
         .setWriteBufferManager(writeBuffers)
         .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
         .setMaxBackgroundJobs(BACKGROUND_JOBS)
-        .setMaxManifestFileSize(MAX_MANIFEST_BYTES)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0)
         .setMaxLogFileSize(MAX_INFO_LOG_BYTES);
     databaseOptions.setTablePropertiesCollectorFactory(List.of(tombstoneCollector));
+  }
+
+  /**
+   * A manifest has the first and last key of every table since its creation, and RocksJava cannot
+   * request a new one. With these options, each flush and compaction starts one
+   * (journal/erasure.md).
+   */
+  private static Options createManifestOptions() {
+    Properties properties = new Properties();
+    properties.setProperty("max_manifest_file_size", "1");
+    properties.setProperty("max_manifest_space_amp_pct", "0");
+    try (DBOptions database = requireNonNull(DBOptions.getDBOptionsFromProps(properties));
+        ColumnFamilyOptions columnFamily = new ColumnFamilyOptions()) {
+      return new Options(database, columnFamily);
+    }
   }
 
   /** Call this only after every store has been closed. */

@@ -61,6 +61,7 @@ public final class JraftHost implements RaftHost, LogRecovery {
   private final Map<String, JraftReplica<?>> replicas = new ConcurrentHashMap<>();
   private final ExecutorService snapshotReaders =
       Threads.createPool("raft-snapshot-read", SNAPSHOT_READER_THREADS, MAX_QUEUED_SNAPSHOT_READS);
+  private final HostEraser eraser;
   private volatile boolean allowsComparison;
   private volatile IntSupplier wireVersion = () -> WireVersions.VERSION_3;
   private boolean closed;
@@ -97,6 +98,7 @@ public final class JraftHost implements RaftHost, LogRecovery {
             () -> wireVersion.getAsInt() >= WireVersions.VERSION_4,
             meters);
     identity.getVerification().recordStoredGroups(listGroups());
+    eraser = new HostEraser(replicas, this::listGroups);
     identity.setPeerAddresses(this::getPeerAddresses);
     identity.getRetirement().thenAccept(this::stopReplicas);
     server.register(Envelope.CALL, this::dispatchRequest);
@@ -185,6 +187,7 @@ public final class JraftHost implements RaftHost, LogRecovery {
   public synchronized void close() {
     if (!closed) {
       closed = true;
+      eraser.stop();
       replicas.values().forEach(JraftReplica::close);
       snapshotReaders.close();
       resources.storeOptions().close();
@@ -298,6 +301,10 @@ public final class JraftHost implements RaftHost, LogRecovery {
       }
     });
     return bytesByGroupName;
+  }
+
+  public HostEraser getEraser() {
+    return eraser;
   }
 
   /** Returns the replicas that are open now. Callable from any thread. */

@@ -69,6 +69,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
   private final LeadershipTransfer transfer;
   private final SnapshotTrigger snapshotTrigger;
   private final Scrubber scrubber;
+  private final ReplicaEraser eraser;
   private final ComparisonReplica comparison;
   private final ComparisonLeader comparisonLeader;
   private final ScheduledExecutorService control;
@@ -109,6 +110,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
             store,
             new PendingVotes(host.client().getFailureDetector()));
     comparison = new ComparisonReplica(groupName, host, disk, store, stateMachine, failure);
+    eraser = new ReplicaEraser(disk, log, store, stateMachine);
     driver =
         new StateMachineDriver<>(
             node,
@@ -118,6 +120,7 @@ final class JraftReplica<R> implements RaftReplica<R> {
             disk,
             failure,
             comparison,
+            eraser,
             diskExecutor,
             host.meters());
     guard = new RollbackGuard(node, host, disk, failure);
@@ -149,7 +152,9 @@ final class JraftReplica<R> implements RaftReplica<R> {
     membership = new Membership(node, log, followers, control);
     voterReset = new VoterReset(node, disk, logStorage, guard);
     snapshotTrigger =
-        new SnapshotTrigger(node, log, driver, followers, options.snapshotStorage, host.settings());
+        new SnapshotTrigger(
+            node, log, driver, followers, options.snapshotStorage, eraser, host.settings());
+    options.snapshotStorage.setDownloadListener(() -> failure.tryRun(eraser::resetProgress));
     scrubber = new Scrubber(groupName, disk, log, store, options.snapshotStorage, failure);
     comparisonLeader = new ComparisonLeader(node, self, driver, membership, comparison);
   }
@@ -311,6 +316,15 @@ final class JraftReplica<R> implements RaftReplica<R> {
   /** See {@link ComparisonReplica#estimateRemainingBytes}. */
   long estimateUncomparedBytes() {
     return comparison.estimateRemainingBytes();
+  }
+
+  ReplicaEraser getEraser() {
+    return eraser;
+  }
+
+  /** See {@link ReplicaEraser#runStep}. */
+  boolean runErasureStep() throws IOException {
+    return isRunning() && eraser.runStep(host.diskHealth().getCondition().full());
   }
 
   /** See {@link ComparisonReplica#hasReportedCopy}. */

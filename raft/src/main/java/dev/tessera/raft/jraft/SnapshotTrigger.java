@@ -25,6 +25,7 @@ final class SnapshotTrigger {
   private final StateMachineDriver<?> driver;
   private final Followers followers;
   private final VerifyingSnapshotStorage storage;
+  private final ReplicaEraser eraser;
   private final RaftSettings settings;
   private volatile boolean saving;
   private long lastSnapshotNanos = System.nanoTime();
@@ -38,12 +39,14 @@ final class SnapshotTrigger {
       StateMachineDriver<?> driver,
       Followers followers,
       VerifyingSnapshotStorage storage,
+      ReplicaEraser eraser,
       RaftSettings settings) {
     this.node = node;
     this.log = log;
     this.driver = driver;
     this.followers = followers;
     this.storage = storage;
+    this.eraser = eraser;
     this.settings = settings;
     startPeriod();
   }
@@ -54,8 +57,11 @@ final class SnapshotTrigger {
       return;
     }
     long snapshotIndex = driver.getSnapshotIndex();
+    boolean isErasing =
+        eraser.takeSnapshotRequest() && !isLogKept(snapshotIndex, hasUnverifiedCopy);
     // Without new entries, JRaft takes no snapshot and drops the log below the current one.
     if (isIdleSnapshotDue(disk.full())
+        || isErasing
         || (isDue(snapshotIndex, disk.full(), hasUnverifiedCopy)
             && node.getLastAppliedLogIndex() > snapshotIndex)) {
       // A failed snapshot would stop the replica, which could not reopen without space.
@@ -118,10 +124,14 @@ final class SnapshotTrigger {
         && ageNanos < settings.snapshotInterval().toNanos()) {
       return false;
     }
+    return logBytes >= settings.maxRetainedLogBytes()
+        || !isLogKept(snapshotIndex, hasUnverifiedCopy);
+  }
+
+  private boolean isLogKept(long snapshotIndex, boolean hasUnverifiedCopy) {
     // Under steady writes, a follower that needs one snapshot after another would never catch up.
     // Beside an unverified copy, a snapshot would replace the last rows that are not the leader's.
-    return driver.getLeaderTerm() == 0
-        || logBytes >= settings.maxRetainedLogBytes()
-        || !(hasUnverifiedCopy ? isLogNeeded(snapshotIndex) : followers.isAnyBehind(snapshotIndex));
+    return driver.getLeaderTerm() != 0
+        && (hasUnverifiedCopy ? isLogNeeded(snapshotIndex) : followers.isAnyBehind(snapshotIndex));
   }
 }

@@ -47,6 +47,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   private final ReplicaDisk disk;
   private final ReplicaFailure failure;
   private final ComparisonReplica comparison;
+  private final ReplicaEraser eraser;
   private final Executor checkpointExecutor;
   private final Counter leaderStarts;
   private final Counter snapshotInstallations;
@@ -66,6 +67,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
       ReplicaDisk disk,
       ReplicaFailure failure,
       ComparisonReplica comparison,
+      ReplicaEraser eraser,
       Executor checkpointExecutor,
       MeterRegistry meters) {
     leaderStarts = meters.counter("tessera.raft.leader.starts");
@@ -78,6 +80,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
     this.disk = disk;
     this.failure = failure;
     this.comparison = comparison;
+    this.eraser = eraser;
     this.checkpointExecutor = checkpointExecutor;
     voters = disk.getRecord().initialVoters();
   }
@@ -118,7 +121,11 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
         comparison.applyEntry(entries.getIndex(), ComparisonEntry.decodeEntry(entry));
         return;
       }
+      long cleanedMillis = stateMachine.getCleanedBeforeMillis();
       R result = stateMachine.apply(entries.getIndex(), entries.getTerm(), entry);
+      if (stateMachine.getCleanedBeforeMillis() < cleanedMillis) {
+        eraser.followLoweredTime();
+      }
       if (entries.done() != null) {
         ((Proposal<R>) entries.done()).result.complete(result);
       }
@@ -159,9 +166,12 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
     long index = meta.getLastIncludedIndex();
     if (store.getAppliedIndex() < index) {
       comparison.prepareSnapshotInstallation();
+      eraser.resetProgress();
       store.installCheckpoint(Path.of(reader.getPath()), reader.listFiles());
       SnapshotVerifier.verifyAppliedIndex(meta, store.getAppliedIndex());
       stateMachine.restore(store);
+      // A pass may have started with the replaced rows.
+      eraser.resetProgress();
       snapshotInstallations.increment();
       LOG.info("Installed the snapshot of group={} at index={}", groupName, index);
     }

@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 /** Stores each entry as a key, counts the entries in a row, and returns the count. */
 final class RowStateMachine implements StateMachine<Long> {
   static final String FAILING_ENTRY = "fail";
+  static final String LOWERING_ENTRY = "lower";
   static final byte UNCOMPARED_TABLE = 'U';
   private static final byte[] COUNT_KEY = {1};
   private static final int VALUE_BYTES = 1000;
@@ -28,6 +29,7 @@ final class RowStateMachine implements StateMachine<Long> {
   volatile long entryCount;
   volatile boolean failsOnRequest;
   volatile boolean hasOutvotedPeer;
+  volatile long cleanedBeforeMillis;
   volatile CompletableFuture<Empty> applyStall = completedFuture(Empty.INSTANCE);
 
   /** Each entry takes one permit. */
@@ -44,6 +46,9 @@ final class RowStateMachine implements StateMachine<Long> {
   public Long apply(long index, long term, byte[] entry) {
     if (failsOnRequest && new String(entry, UTF_8).equals(FAILING_ENTRY)) {
       throw new IllegalStateException("Requested failure");
+    }
+    if (new String(entry, UTF_8).equals(LOWERING_ENTRY)) {
+      cleanedBeforeMillis /= 2;
     }
     applyStall.join();
     applyPermits.acquireUninterruptibly();
@@ -74,6 +79,11 @@ final class RowStateMachine implements StateMachine<Long> {
   @Override
   public void onReplicaOutvoted(long index) {
     hasOutvotedPeer = true;
+  }
+
+  @Override
+  public long getCleanedBeforeMillis() {
+    return cleanedBeforeMillis;
   }
 
   void removeStalls() {

@@ -176,6 +176,11 @@ public final class ReplicaDisk {
     }
   }
 
+  /** Returns whether files exist that a rebuild has set aside. */
+  public boolean hasCorruptCopy() {
+    return Files.exists(corruptDirectory);
+  }
+
   /** Deletes the files that a rebuild had set aside, once the rebuild is complete. */
   public void deleteCorruptCopy() throws IOException {
     if (canVote()) {

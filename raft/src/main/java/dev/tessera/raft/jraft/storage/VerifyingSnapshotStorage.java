@@ -43,6 +43,8 @@ public final class VerifyingSnapshotStorage extends LocalSnapshotStorage {
   /** A canceled download may still be verifying the temporary directory that the next one needs. */
   private final Object temporaryDirectoryLock = new Object();
 
+  private volatile Runnable downloadListener = () -> {};
+
   public VerifyingSnapshotStorage(String directory, RaftOptions raftOptions, RocksDbStore store) {
     super(directory, null, raftOptions);
     this.directory = directory;
@@ -74,8 +76,14 @@ public final class VerifyingSnapshotStorage extends LocalSnapshotStorage {
     }
   }
 
+  /** Runs {@code listener} before each download. */
+  public void setDownloadListener(Runnable listener) {
+    downloadListener = listener;
+  }
+
   @Override
   public @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions options) {
+    downloadListener.run();
     LocalSnapshotCopier copier = new LocalSnapshotCopier();
     copier.setStorage(new DownloadStorage(copier));
     if (!copier.init(escapeHost(uri), options)) {
