@@ -12,6 +12,7 @@ import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.metadata.BodyStore;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
@@ -65,7 +66,8 @@ class MetadataServiceTest implements Scheduler, RpcServer, RpcClient {
                 InstantSource.system(),
                 new Random(1),
                 new SimpleMeterRegistry(),
-                () -> 0));
+                () -> 0,
+                BodyStore.NONE));
     service.start(this);
     GroupReplica replica = service.addReplica(1);
     machine = replica.getStateMachine();

@@ -9,6 +9,7 @@ import dev.tessera.command.config.Converters;
 import dev.tessera.command.config.Settings;
 import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.disk.store.StoreOptions;
+import dev.tessera.gateway.blob.LeaderBodyStore;
 import dev.tessera.metadata.GroupHost;
 import dev.tessera.metadata.MetadataService;
 import dev.tessera.metadata.PeerCatchUp;
@@ -23,6 +24,7 @@ import dev.tessera.protocol.blob.LocalBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.NodeInfo;
+import dev.tessera.protocol.metadata.BodyStore;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.witness.WitnessRpc;
@@ -219,6 +221,15 @@ public final class StorageNode extends NodeCommand {
     StolenTimeMeter stolenTime = new StolenTimeMeter();
     loop.scheduler().execute(() -> stolenTime.startSampling(loop.scheduler()));
     int readThreadCount = computeReadThreadCount();
+    RpcLoop bodyLoop = node.startLoop("bodies");
+    BodyStore bodyStore =
+        new LeaderBodyStore(
+            bodyLoop.scheduler(),
+            bodyLoop.client(),
+            bodyLoop.random(),
+            coordinator::getMap,
+            loop.scheduler()::getClientDelayNanos,
+            node.getMeters());
     MetadataService metadata =
         new MetadataService(
             new NodeContext(
@@ -234,7 +245,8 @@ public final class StorageNode extends NodeCommand {
                 InstantSource.system(),
                 loop.random(),
                 node.getMeters(),
-                stolenTime::getPercent));
+                stolenTime::getPercent,
+                bodyStore));
     localBlobs.thenAccept(metadata::setLocalBlobs);
     metadata.start(node.getServer());
     tasks.setMetadata(metadata);

@@ -32,13 +32,16 @@ final class Cluster {
   private final List<GatewayNode> gateways = new ArrayList<>();
   private final List<BlobNode> blobNodes = new ArrayList<>();
 
-  /** Empty unless the gateways store blobs. */
+  /** Empty except in a fleet. */
   private final List<Volume> fleetVolumes = new ArrayList<>();
 
   private final List<Node> nodes = new ArrayList<>();
   private final List<SimulatedGroup> groups = new ArrayList<>();
   private final List<GroupPlacement> placements = new ArrayList<>();
   private double proposalFailureProbability;
+  private final BlobDisks blobDisks;
+  private boolean hasBlobs;
+  private long fleetDelayNanos;
   private int poolSize;
   private int lastNodeId;
   private long mapVersion;
@@ -46,6 +49,7 @@ final class Cluster {
   Cluster(Simulator simulator, SimulatedNetwork network) {
     this.simulator = simulator;
     this.network = network;
+    this.blobDisks = new BlobDisks(simulator);
     this.slotCount = simulator.drawElement(List.of(4, 16, 16, 1024));
     // The simulated rows are tiny, so only such limits end a batch or a response early.
     this.readLimits =
@@ -105,6 +109,8 @@ final class Cluster {
       int blobNodeCount,
       List<ObjectKey> boundaries,
       BatchPolicy policy) {
+    enableBlobs();
+    fleetDelayNanos = policy.getDelayNanos();
     int groupCount = boundaries.size() + 1;
     IntStream.range(0, groupCount)
         .forEach(index -> storageNodes.add(new StorageNode(this, "storage" + index)));
@@ -208,7 +214,7 @@ final class Cluster {
         ++mapVersion,
         infos,
         List.copyOf(placements),
-        hasBlobs() ? fleetVolumes : List.of(volume),
+        fleetVolumes.isEmpty() ? List.of(volume) : fleetVolumes,
         WireVersions.VERSION_4);
   }
 
@@ -263,8 +269,22 @@ final class Cluster {
     return witnesses;
   }
 
+  /** Makes the nodes that start afterwards write blobs. */
+  void enableBlobs() {
+    hasBlobs = true;
+  }
+
   boolean hasBlobs() {
-    return !fleetVolumes.isEmpty();
+    return hasBlobs;
+  }
+
+  BlobDisks getBlobDisks() {
+    return blobDisks;
+  }
+
+  /** Returns the batch delay of a fleet's gateways, or 0. */
+  long getFleetDelayNanos() {
+    return fleetDelayNanos;
   }
 
   List<BlobNode> getBlobNodes() {

@@ -128,6 +128,7 @@ final class GatewayNode extends Node {
       ValidatingMetadataClient client = createMetadataClient(local, shared);
       ReplicatedBlobClient blobs = createBlobClient.apply(local);
       if (blobs != null) {
+        client.enableBodies(blobs);
         blobClients.put(
             client, pool == null ? blobs : new PooledBlobClient(local, pool, directory, blobs));
       }
@@ -183,6 +184,9 @@ final class GatewayNode extends Node {
   /** {@code blobs} is null unless the cluster has blobs. */
   private void startPoolServer(
       PoolQueues pool, ValidatingMetadataClient client, ReplicatedBlobClient blobs) {
+    if (blobs != null) {
+      client.enableBodies(blobs);
+    }
     Scheduler scheduler = getProcess().getServerThread();
     PoolServer server =
         new PoolServer(scheduler, new OwnerTasks(scheduler, pool, directory, client, blobs));

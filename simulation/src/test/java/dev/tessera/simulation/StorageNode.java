@@ -2,12 +2,14 @@ package dev.tessera.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tessera.gateway.blob.LeaderBodyStore;
 import dev.tessera.metadata.GroupHost;
 import dev.tessera.metadata.MetadataService;
 import dev.tessera.metadata.leader.term.NodeContext;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.cache.ObjectRowCache;
 import dev.tessera.protocol.blob.BlobRpc;
+import dev.tessera.protocol.metadata.BodyStore;
 import dev.tessera.raft.RaftHost;
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.raft.StateMachine;
@@ -83,12 +85,24 @@ final class StorageNode extends WitnessNode implements RaftHost {
                 wallClock,
                 simulator.splitRandom(),
                 cluster.getMetrics(),
-                () -> stolenCpuPercent));
-    service.setLocalBlobs(new SimulatedBlobs(process));
+                () -> stolenCpuPercent,
+                cluster.hasBlobs() ? createBodyStore() : BodyStore.NONE));
+    service.setLocalBlobs(new SimulatedBlobs(process, cluster.getBlobDisks()));
     service.start(process);
     process.register(BlobRpc.DELETE_BLOBS, _ -> completedFuture(Empty.INSTANCE));
     groupHost = new GroupHost(service, this, process.createThread());
     groupHost.updatePlacement(getMap());
+  }
+
+  private BodyStore createBodyStore() {
+    Scheduler thread = getProcess().createThread();
+    return new LeaderBodyStore(
+        thread,
+        createClient(thread),
+        simulator.splitRandom(),
+        this::getMap,
+        cluster::getFleetDelayNanos,
+        cluster.getMetrics());
   }
 
   @Override

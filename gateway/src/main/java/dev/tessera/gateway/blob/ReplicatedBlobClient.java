@@ -2,6 +2,7 @@ package dev.tessera.gateway.blob;
 
 import dev.tessera.cache.BlobCache;
 import dev.tessera.gateway.trace.RequestTrace;
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.AttachedBlob;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
@@ -20,13 +21,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link BlobClient} of one event loop. It uses the cache and holds the leases itself. The
  * shortest blobs go through the shared queues while those delay them.
  */
-public final class ReplicatedBlobClient implements BlobClient {
+public final class ReplicatedBlobClient implements BlobClient, BodyClient {
   /** A download reads a blob of up to this size in one piece. */
   private static final int MAX_CACHED_LENGTH = 896 << 10;
 
@@ -122,6 +124,16 @@ public final class ReplicatedBlobClient implements BlobClient {
   @Override
   public Runnable beginUpload() {
     return generations.beginUpload();
+  }
+
+  @Override
+  public CompletableFuture<BlobRef> storeBody(ObjectKey key, byte[] body) {
+    return writeBlob(Unpooled.wrappedBuffer(body), key);
+  }
+
+  @Override
+  public void cacheBody(BlobRef blob, byte[] body) {
+    cache.put(blob, ByteBuffer.wrap(body));
   }
 
   /**

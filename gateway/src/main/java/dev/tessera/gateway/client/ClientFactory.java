@@ -117,11 +117,13 @@ public final class ClientFactory {
     BatchLoop batchLoop = BatchLoop.createLocal(loop.scheduler(), policy, metrics);
     MetadataQueues local =
         new MetadataQueues(batchLoop, loop.rpc(), directory, metadataCache, loop.random());
-    return new DirectClients(
-        batchLoop,
-        new ValidatingMetadataClient(local, shared.metadata(), loop.random(), metrics),
+    ValidatingMetadataClient metadata =
+        new ValidatingMetadataClient(local, shared.metadata(), loop.random(), metrics);
+    ReplicatedBlobClient blobs =
         new ReplicatedBlobClient(
-            createBlobQueues(loop, batchLoop), shared.blobs(), blobCache, metrics));
+            createBlobQueues(loop, batchLoop), shared.blobs(), blobCache, metrics);
+    metadata.enableBodies(blobs);
+    return new DirectClients(batchLoop, metadata, blobs);
   }
 
   private BlobQueues createBlobQueues(Loop loop, BatchLoop batchLoop) {

@@ -22,6 +22,7 @@ import dev.tessera.metadata.leader.move.RangeMover;
 import dev.tessera.metadata.leader.tenant.TenantMaintenance;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.leader.term.ReplicaRpc;
+import dev.tessera.metadata.leader.write.BodyStage;
 import dev.tessera.metadata.leader.write.WritePipeline;
 import dev.tessera.metadata.leader.write.WriteQueue;
 import dev.tessera.metadata.state.ApplyResult;
@@ -61,6 +62,7 @@ public final class GroupLeader {
   private final LeaderTerm term;
   private final WriteQueue queue = new WriteQueue();
   private final WriteFence fence;
+  private final BodyStage bodyStage;
   private final EpochSupervisor epochs;
   private final RangeMover mover;
   private final VersionExpiry versionExpiry;
@@ -76,6 +78,7 @@ public final class GroupLeader {
     recentWrites.startTerm(term.getTerm());
     this.fence = new WriteFence(recentWrites, term.getNode().self().id(), clockId);
     this.term = term;
+    this.bodyStage = new BodyStage(term, this::addToQueue);
     this.versionExpiry = new VersionExpiry(term, this::writeMutations);
     this.epochs = new EpochSupervisor(term, new Events());
     this.mover = new RangeMover(term, epochs, recentWrites);
@@ -155,9 +158,12 @@ public final class GroupLeader {
   }
 
   public CompletableFuture<WriteResult> enqueueWrite(WriteRequest request, boolean deferrable) {
-    if (term.getLog().isDiskExhausted()) {
-      return failedFuture(createExhaustedException());
-    }
+    return term.getLog().isDiskExhausted()
+        ? failedFuture(createExhaustedException())
+        : bodyStage.addRequest(request, deferrable);
+  }
+
+  private CompletableFuture<WriteResult> addToQueue(WriteRequest request, boolean deferrable) {
     CompletableFuture<WriteResult> result = queue.addRequest(request, deferrable);
     if (pipeline != null) {
       pipeline.requestBatch();

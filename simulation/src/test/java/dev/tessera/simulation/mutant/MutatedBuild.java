@@ -34,6 +34,7 @@ final class MutatedBuild extends ClassLoader {
           Path.of("../blob/src/main/java"),
           Path.of("../witness/src/main/java"),
           Path.of("../gateway/src/main/java/dev/tessera/gateway/metadata"),
+          Path.of("../gateway/src/main/java/dev/tessera/gateway/blob"),
           Path.of("../gateway/src/main/java/dev/tessera/gateway/pool"));
   private static final Pattern COPIED_CLASS_NAMES =
       Pattern.compile(

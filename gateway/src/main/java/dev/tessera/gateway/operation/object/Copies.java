@@ -138,7 +138,10 @@ public record Copies(Store store, MultipartUploads uploads) {
                 store,
                 request,
                 new UploadOperation.Input(
-                    bytes, PayloadDigests.createUnchecked(algorithm), NewObject.LIMITS, sourceId)));
+                    bytes,
+                    PayloadDigests.createUnchecked(algorithm),
+                    NewObject.createLimits(store),
+                    sourceId)));
   }
 
   public CompletableFuture<S3Response> copyPart(Request request) {

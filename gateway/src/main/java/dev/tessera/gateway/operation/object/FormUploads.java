@@ -100,7 +100,7 @@ public record FormUploads(Store store, Authenticator authenticator) {
             new ContentWriter.Limits(
                 policy.minFileBytes(),
                 Math.min(policy.maxFileBytes(), ContentWriter.MAX_LENGTH),
-                NewObject.LIMITS.inlineBytes()));
+                store.metadata().getMaxInlineLength()));
     return target
         .upload(store, request, input)
         .thenApply(commit -> {

@@ -42,7 +42,7 @@ public final class PutObjectOperation extends UploadOperation {
         new Input(
             request.exchange.getBody(),
             BodyReader.createUploadDigests(request, null),
-            NewObject.LIMITS));
+            NewObject.createLimits(store)));
   }
 
   @Override

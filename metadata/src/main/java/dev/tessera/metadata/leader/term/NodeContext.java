@@ -4,6 +4,7 @@ import dev.tessera.metadata.state.cache.ObjectRowCache;
 import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.metadata.BodyStore;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.raft.AcceptanceTerms;
 import dev.tessera.rpc.FailFastClient;
@@ -46,13 +47,15 @@ public record NodeContext(
     InstantSource wallClock,
     RandomGenerator random,
     MeterRegistry metrics,
-    IntSupplier stolenCpuPercent) {
+    IntSupplier stolenCpuPercent,
+    BodyStore bodyStore) {
   public NodeContext {
     rpc = FailFastClient.wrapClient(scheduler, rpc);
   }
 
   /**
-   * Creates a context whose listings and scans run on {@code readExecutor}, without stolen time.
+   * Creates a context whose listings and scans run on {@code readExecutor}, without stolen time and
+   * blobs.
    */
   public NodeContext(
       NodeRef self,
@@ -78,7 +81,8 @@ public record NodeContext(
         wallClock,
         random,
         metrics,
-        () -> 0);
+        () -> 0,
+        BodyStore.NONE);
   }
 
   /**
