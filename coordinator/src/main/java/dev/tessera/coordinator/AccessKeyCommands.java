@@ -1,5 +1,6 @@
 package dev.tessera.coordinator;
 
+import static dev.tessera.coordinator.Edit.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.protocol.cluster.AccessKey;
@@ -135,11 +136,5 @@ final class AccessKeyCommands {
         .mapToLong(grant ->
             (long) grant.bucket().length() + grant.prefix().length() + grant.actions().size())
         .sum();
-  }
-
-  private static void checkArgument(boolean condition, String message) {
-    if (!condition) {
-      throw Edit.createRejection(message);
-    }
   }
 }

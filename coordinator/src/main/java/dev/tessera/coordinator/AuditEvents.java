@@ -13,6 +13,7 @@ import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.GroupRestart;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.StateChange;
+import dev.tessera.protocol.cluster.Webhook;
 import dev.tessera.protocol.object.Attribute;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
@@ -84,6 +85,7 @@ final class AuditEvents {
               "deadlineMillis=" + erasure.deadlineMillis());
         }
       }
+      case StateChange.PutWebhook put -> describeWebhook(put.name(), put.webhook());
       case StateChange.PutVolume _, StateChange.PutFormerIds _, StateChange.PutDeletedKey _ -> {}
     }
   }
@@ -136,6 +138,28 @@ final class AuditEvents {
     subtractList(listDocumentNames(previous), listDocumentNames(bucket))
         .forEach(
             name -> addEvent(Category.BUCKET, "DeleteBucketConfiguration", bucket.name(), name));
+  }
+
+  private void describeWebhook(String name, @Nullable Webhook webhook) {
+    Webhook previous = state.webhooks().get(name);
+    if (webhook == null) {
+      addEvent(Category.KEY, "RemoveWebhook", name, "");
+      return;
+    }
+    String detail = "origin=" + webhook.formatOrigin() + " " + webhook.limits();
+    if (previous == null) {
+      addEvent(Category.KEY, "AddWebhook", name, detail);
+    } else {
+      addEvent(
+          Category.KEY,
+          "UpdateWebhook",
+          name,
+          "%s urlChanged=%s secretsChanged=%s"
+              .formatted(
+                  detail,
+                  !previous.url().equals(webhook.url()),
+                  !previous.secrets().equals(webhook.secrets())));
+    }
   }
 
   private void describeGroup(GroupPlacement group) {

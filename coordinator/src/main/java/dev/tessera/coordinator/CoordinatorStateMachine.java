@@ -256,6 +256,7 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
           case StateChange.PutFormerIds put -> "f" + put.name();
           case StateChange.PutDeletedKey put -> "d" + put.keyId();
           case StateChange.SetMasterKeyId _ -> "m";
+          case StateChange.PutWebhook put -> "h" + put.name();
           case StateChange.RaiseWireVersion _ -> "w";
           case StateChange.PutErasure _ -> "e";
         };
@@ -265,6 +266,7 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
           rows.delete(key);
       case StateChange.PutFormerIds put when put.ids().isEmpty() -> rows.delete(key);
       case StateChange.PutDeletedKey put when put.key() == null -> rows.delete(key);
+      case StateChange.PutWebhook put when put.webhook() == null -> rows.delete(key);
       default -> rows.put(key, CHANGE_CODEC.encode(change));
     }
   }

@@ -41,6 +41,13 @@ record Edit(
                 change instanceof StateChange.PutNode || change instanceof StateChange.PutGroup);
   }
 
+  /** Rejects the command with {@code message} unless {@code condition} holds. */
+  static void checkArgument(boolean condition, String message) {
+    if (!condition) {
+      throw createRejection(message);
+    }
+  }
+
   /** Returns the exception with which the coordinator rejects a command. */
   static RpcException createRejection(String message) {
     return new RpcException(RpcException.Code.INVALID, message);

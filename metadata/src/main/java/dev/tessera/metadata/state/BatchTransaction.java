@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.disk.WriteSet;
+import dev.tessera.metadata.state.event.EventChanges;
 import dev.tessera.metadata.state.row.BucketFence;
 import dev.tessera.metadata.state.row.MeteredView;
 import dev.tessera.metadata.state.row.RowKeys;
@@ -19,6 +20,8 @@ import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.notification.NotificationSettings;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.tenant.TenantSettings;
@@ -58,11 +61,20 @@ final class BatchTransaction {
 
   private final BlobChanges blobChanges;
   private final TenantChanges tenants;
+  private final EventChanges events;
   private boolean isFull;
   private boolean isOverwritten;
 
   /** Whether the current mutation may be the retry of a call that has applied. */
   private boolean mayRepeatCall;
+
+  /** Whether that retry leaves its key as it is. It then has no event of its own. */
+  private boolean repeatsEvent;
+
+  private WriteRequest.@Nullable Origin origin;
+
+  /** The change that the event of the current mutation describes. */
+  private RecordChange.@Nullable Version mainChange;
 
   BatchTransaction(
       KeyValueView store,
@@ -74,8 +86,10 @@ final class BatchTransaction {
       long dateLimitMillis,
       DateHistory dates,
       BlobChanges blobChanges,
+      EventChanges events,
       @Nullable KeyRange outgoingRange) {
     this.blobChanges = blobChanges;
+    this.events = events;
     this.initialDates = dates;
     this.diskFull = batch.diskFull();
     this.view = new MeteredView(store);
@@ -110,9 +124,12 @@ final class BatchTransaction {
    *
    * @param isOverwritten see {@link GroupCommand.Batch#overwrittenIndexes}
    */
-  void beginMutation(boolean isOverwritten) {
+  void beginMutation(boolean isOverwritten, WriteRequest.@Nullable Origin origin) {
+    this.origin = origin;
     this.isOverwritten = isOverwritten;
     mayRepeatCall = false;
+    repeatsEvent = false;
+    mainChange = null;
     // Every replica must stop at the same mutation, so the reads of a mutation are part of the log
     // format. BatchLimitTest pins them.
     isFull = view.getByteCount() >= readLimitBytes;
@@ -123,9 +140,34 @@ final class BatchTransaction {
       return MutationResult.of(MutationStatus.BATCH_FULL);
     }
     // The cached row of a key that has moved differs between replicas, so it must not be read.
-    return dateConflicts == null || !record.ownsRange(KeyRange.ofKey(mutation.key()))
-        ? evaluateMutation(mutation)
-        : dateConflicts.trackWrite(mutation, () -> evaluateMutation(mutation));
+    MutationResult result =
+        dateConflicts == null || !record.ownsRange(KeyRange.ofKey(mutation.key()))
+            ? evaluateMutation(mutation)
+            : dateConflicts.trackWrite(mutation, () -> evaluateMutation(mutation));
+    if (result.status() == MutationStatus.OK && !repeatsEvent) {
+      addEvent(mutation);
+    }
+    return result;
+  }
+
+  private void addEvent(Mutation mutation) {
+    RecordChange.Version change = mainChange;
+    NotificationSettings settings =
+        getFence(mutation.key().getBucketId()).getSettings().notifications();
+    if (settings == null) {
+      return;
+    }
+    if (change != null) {
+      ObjectRecord after = change.after();
+      events.addWrite(
+          settings,
+          mutation,
+          after == null ? requireNonNull(change.before()) : after,
+          after == null);
+    } else if (isOverwritten && mutation.isUnconditionalOverwrite()) {
+      WriteRequest.Arrival arrival = origin == null ? null : origin.arrival();
+      events.addOverwrittenWrite(settings, mutation, arrival == null ? 0 : arrival.laterVersion());
+    }
   }
 
   /**
@@ -146,10 +188,13 @@ final class BatchTransaction {
    */
   MutationEffect predictRetryEffect(Mutation mutation) {
     mayRepeatCall = true;
-    return isFull
-        ? MutationEffect.NONE
-        : new EffectPredictor(objects, versionRows, uploads)
-            .predictEffect(mutation, getFence(mutation.key().getBucketId()).getSettings());
+    MutationEffect effect =
+        isFull
+            ? MutationEffect.NONE
+            : new EffectPredictor(objects, versionRows, uploads)
+                .predictEffect(mutation, getFence(mutation.key().getBucketId()).getSettings());
+    repeatsEvent = effect == MutationEffect.NONE;
+    return effect;
   }
 
   /** Returns whether {@code mutation} may succeed on a full disk without freeing space. */
@@ -266,6 +311,11 @@ final class BatchTransaction {
   private void reportChange(RecordChange change) {
     blobChanges.addReferences(change.key(), change.getAddedBlobs());
     blobChanges.addGarbage(change.getReleasedBlobs());
+    // A version that only changes its rank is a side effect of one that is created or removed.
+    if (change instanceof RecordChange.Version version
+        && (mainChange == null || !version.keepsContent())) {
+      mainChange = version;
+    }
     TenantSettings settings = findTenantSettings(change.key());
     if (settings != null && change instanceof RecordChange.Version version) {
       tenants.recordVersion(settings, version.key(), version.before(), version.after());

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.metadata.state.event.Outbox;
 import dev.tessera.metadata.state.period.CallPeriods;
 import dev.tessera.metadata.state.row.SettingsRows;
 import dev.tessera.protocol.KeyRange;
@@ -169,6 +170,10 @@ public sealed interface GroupCommand {
    */
   @Tag(26)
   record PruneReferences(List<BlobRef> blobs, long releaseCount) implements GroupCommand {}
+
+  /** Removes delivered or dropped events from the {@link Outbox}. Needs wire version 4. */
+  @Tag(107)
+  record TrimOutbox(List<Outbox.Trim> trims) implements GroupCommand {}
 
   /** Stores or removes rows of {@link LifecycleCursors}. Needs wire version 4. */
   @Tag(60)

@@ -1,6 +1,7 @@
 package dev.tessera.metadata.state;
 
 import dev.tessera.disk.KeyValueView;
+import dev.tessera.metadata.state.event.Outbox;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.metadata.EpochRecord;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     which ranges were adopted; see {@link DateConflicts}. It is 0 before wire version 3.
  * @param dates null before wire version 3
  * @param references null until the group has started to keep {@link BackReferences}
+ * @param outbox null until the group has had an event, or has adopted a range from one that has
  */
 public record GroupState(
     int formatVersion,
@@ -30,7 +32,8 @@ public record GroupState(
     MoveState moves,
     long dateLimitMillis,
     @Nullable DateHistory dates,
-    @Nullable ReferenceState references) {
+    @Nullable ReferenceState references,
+    @Nullable Outbox outbox) {
   static final int FORMAT_VERSION = 1;
   static final Codec<GroupState> CODEC = Codec.of(GroupState.class);
 
@@ -46,6 +49,7 @@ public record GroupState(
           MoveState.NONE,
           0,
           null,
+          null,
           null);
 
   List<KeyRange> listStoredRanges() {
@@ -54,6 +58,10 @@ public record GroupState(
 
   public DateHistory getDates() {
     return dates == null ? DateHistory.NONE : dates;
+  }
+
+  public Outbox getOutbox() {
+    return outbox == null ? Outbox.EMPTY : outbox;
   }
 
   public static GroupState readFrom(KeyValueView view) {

@@ -1,5 +1,6 @@
 package dev.tessera.metadata.state;
 
+import dev.tessera.metadata.state.event.Outbox;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.object.LostDates;
 import dev.tessera.rpc.Tag;
@@ -28,6 +29,7 @@ public sealed interface RangeChange {
    * @param deletedMillis the source's {@link DateHistory#deletedMillis}
    * @param lostDates the source's {@link DateHistory#lostDates}
    * @param recentWrites null before wire version 4
+   * @param lastEventNumber the source's {@link Outbox#lastNumber}, which is 0 before wire version 4
    */
   @Tag(4)
   record Adopt(
@@ -38,7 +40,8 @@ public sealed interface RangeChange {
       long dateLimitMillis,
       long deletedMillis,
       List<LostDates> lostDates,
-      @Nullable MovedWrites recentWrites)
+      @Nullable MovedWrites recentWrites,
+      long lastEventNumber)
       implements RangeChange {
     public Adopt(
         MoveState.MoveId id,
@@ -56,7 +59,8 @@ public sealed interface RangeChange {
           dateLimitMillis,
           deletedMillis,
           lostDates,
-          null);
+          null,
+          0);
     }
 
     public Adopt(
@@ -82,7 +86,8 @@ public sealed interface RangeChange {
           dateLimitMillis,
           deletedMillis,
           lostDates,
-          recentWrites == null ? null : recentWrites.withReceivedNanos(nanos));
+          recentWrites == null ? null : recentWrites.withReceivedNanos(nanos),
+          lastEventNumber);
     }
   }
 

@@ -5,6 +5,8 @@ import dev.tessera.disk.WriteSet;
 import dev.tessera.metadata.state.MoveState.Incoming;
 import dev.tessera.metadata.state.MoveState.Outgoing;
 import dev.tessera.metadata.state.MoveState.Phase;
+import dev.tessera.metadata.state.event.EventChanges;
+import dev.tessera.metadata.state.event.Outbox;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.metadata.state.row.SettingsRows;
 import dev.tessera.metadata.state.row.ValueBuffer;
@@ -48,6 +50,7 @@ final class StateTransition {
   private long dateLimitMillis;
   private DateHistory dates;
   private @Nullable ReferenceState references;
+  private Outbox outbox;
   private List<WriteResult> writeResults = List.of();
   private final BitSet overwrites = new BitSet();
 
@@ -75,6 +78,7 @@ final class StateTransition {
     this.dateLimitMillis = state.dateLimitMillis();
     this.dates = state.getDates();
     this.references = state.references();
+    this.outbox = state.getOutbox();
     this.initialState = state;
   }
 
@@ -92,6 +96,7 @@ final class StateTransition {
           garbage = garbage.trimRows(trim, initialState, view, changes);
       case GroupCommand.TrimBacklog trim ->
           DeletionBacklog.removeRows(trim.prefixes(), view, changes);
+      case GroupCommand.TrimOutbox trim -> outbox = outbox.applyTrims(trim.trims(), view, changes);
       case GroupCommand.BuildReferences _ ->
           references = BackReferences.buildPage(initialState, view, changes);
       case GroupCommand.PruneReferences prune ->
@@ -145,7 +150,8 @@ final class StateTransition {
             moves,
             dateLimitMillis,
             dates.equals(DateHistory.NONE) ? null : dates,
-            references);
+            references,
+            outbox.lastNumber() == 0 ? null : outbox);
     changes.put(RowKeys.STATE, GroupState.CODEC.encode(state));
     return new ApplyResult(accepted, state, writeResults, overwrites.stream().toArray());
   }
@@ -165,6 +171,7 @@ final class StateTransition {
     }
     CallHistory calls = new CallHistory(view, clockMillis, callTable.hasRotated());
     BlobChanges blobs = new BlobChanges(garbage, references != null, clockMillis, buffer, changes);
+    EventChanges events = new EventChanges(outbox, version, dateLimitMillis, view);
     BatchTransaction transaction =
         new BatchTransaction(
             view,
@@ -176,6 +183,7 @@ final class StateTransition {
             dateLimitMillis,
             dates,
             blobs,
+            events,
             moves.findCopiedRange());
     FullDiskCallBudget budget = batch.diskFull() ? new FullDiskCallBudget(view, clockMillis) : null;
     writeResults = new ArrayList<>(batch.requests().size());
@@ -194,6 +202,7 @@ final class StateTransition {
     }
     transaction.saveTo(changes);
     garbage = blobs.saveGarbage();
+    outbox = events.saveTo(buffer, changes);
     history.saveBatch(version, clockMillis, changes);
     retries.saveBatch(version, clockMillis, changes);
     return true;
@@ -224,7 +233,7 @@ final class StateTransition {
       Mutation mutation = request.mutations().get(index);
       int batchIndex = firstIndex + index;
       boolean isOverwritten = containsIndex(batch.overwrittenIndexes(), batchIndex);
-      transaction.beginMutation(isOverwritten);
+      transaction.beginMutation(isOverwritten, origin);
       MutationResult result =
           invocation == null ? null : findCallResult(mutation, invocation, transaction, calls);
       boolean hasEffect = result == null && !isOverwritten;
@@ -407,6 +416,7 @@ final class StateTransition {
     minGeneration = Math.max(minGeneration, adopt.minGeneration());
     raiseDateLimit(adopt.dateLimitMillis());
     dates = dates.raiseDeletedMillis(adopt.deletedMillis());
+    outbox = outbox.raiseNumber(adopt.lastEventNumber(), version, changes);
     retries.addMovedResults(adopt.retryResults(), clockMillis);
     retries.saveBatch(version, clockMillis, changes);
     TenantRows.finishImport(incoming.range(), view, changes);

@@ -8,6 +8,7 @@ import dev.tessera.protocol.cluster.StateChange.PutFormerIds;
 import dev.tessera.protocol.cluster.StateChange.PutGroup;
 import dev.tessera.protocol.cluster.StateChange.PutNode;
 import dev.tessera.protocol.cluster.StateChange.PutVolume;
+import dev.tessera.protocol.cluster.StateChange.PutWebhook;
 import dev.tessera.protocol.cluster.StateChange.RaiseWireVersion;
 import dev.tessera.protocol.cluster.StateChange.RemoveAccessKey;
 import dev.tessera.protocol.cluster.StateChange.RemoveBucket;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param buckets by name
  * @param formerBucketIds by bucket name
  * @param deletedKeys by key ID
+ * @param webhooks by name
  */
 public record ClusterState(
     long clusterId,
@@ -42,9 +44,10 @@ public record ClusterState(
     Map<String, AccessKey> accessKeys,
     Map<String, Bucket> buckets,
     Map<String, List<FormerBucketId>> formerBucketIds,
-    Map<String, DeletedKey> deletedKeys) {
+    Map<String, DeletedKey> deletedKeys,
+    Map<String, Webhook> webhooks) {
   public static final ClusterState EMPTY =
-      new ClusterState(0, 0, ClusterMap.EMPTY, Map.of(), Map.of(), Map.of(), Map.of());
+      new ClusterState(0, 0, ClusterMap.EMPTY, Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
   /**
    * Returns whether {@code delta} is newer than this state and applies to it. It may repeat changes
@@ -66,6 +69,7 @@ public record ClusterState(
     Map<String, @Nullable Bucket> bucketEdits = new HashMap<>();
     Map<String, @Nullable List<FormerBucketId>> formerIdEdits = new HashMap<>();
     Map<String, @Nullable DeletedKey> deletedKeyEdits = new HashMap<>();
+    Map<String, @Nullable Webhook> webhookEdits = new HashMap<>();
     int wireVersion = base.map.wireVersion();
     ErasureState erasure = base.map.erasure();
     int masterKeyId = base.map.masterKeyId();
@@ -82,6 +86,7 @@ public record ClusterState(
         case PutFormerIds(String name, List<FormerBucketId> ids) ->
             formerIdEdits.put(name, ids.isEmpty() ? null : ids);
         case PutDeletedKey put -> deletedKeyEdits.put(put.keyId(), put.key());
+        case PutWebhook put -> webhookEdits.put(put.name(), put.webhook());
         case RaiseWireVersion(int raised) -> wireVersion = Math.max(wireVersion, raised);
         case PutErasure put -> erasure = put.erasure();
         case StateChange.SetMasterKeyId(int id) -> masterKeyId = id;
@@ -111,7 +116,8 @@ public record ClusterState(
         editMap(base.accessKeys, keyEdits),
         editMap(base.buckets, bucketEdits),
         editMap(base.formerBucketIds, formerIdEdits),
-        editMap(base.deletedKeys, deletedKeyEdits));
+        editMap(base.deletedKeys, deletedKeyEdits),
+        editMap(base.webhooks, webhookEdits));
   }
 
   /** Returns the delta that builds this state from nothing. */
@@ -124,6 +130,7 @@ public record ClusterState(
     buckets.values().forEach(bucket -> changes.add(new PutBucket(bucket)));
     formerBucketIds.forEach((name, ids) -> changes.add(new PutFormerIds(name, ids)));
     deletedKeys.forEach((keyId, key) -> changes.add(new PutDeletedKey(keyId, key)));
+    webhooks.forEach((name, webhook) -> changes.add(new PutWebhook(name, webhook)));
     if (map.wireVersion() != WireVersions.INITIAL_VERSION) {
       changes.add(new RaiseWireVersion(map.wireVersion()));
     }
@@ -147,6 +154,7 @@ public record ClusterState(
     buckets.keySet().forEach(name -> changes.add(new RemoveBucket(name)));
     formerBucketIds.keySet().forEach(name -> changes.add(new PutFormerIds(name, List.of())));
     deletedKeys.keySet().forEach(keyId -> changes.add(new PutDeletedKey(keyId, null)));
+    webhooks.keySet().forEach(name -> changes.add(new PutWebhook(name, null)));
     changes.addAll(newer.toSnapshot().changes());
     return changes;
   }

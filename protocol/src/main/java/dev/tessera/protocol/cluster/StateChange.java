@@ -50,6 +50,10 @@ public sealed interface StateChange {
   @Tag(11)
   record PutDeletedKey(String keyId, @Nullable DeletedKey key) implements StateChange {}
 
+  /** Adds or replaces a webhook, or removes it if {@code webhook} is null. Needs wire version 4. */
+  @Tag(107)
+  record PutWebhook(String name, @Nullable Webhook webhook) implements StateChange {}
+
   /** Replaces {@link ClusterMap#erasure}. Needs wire version 4. */
   @Tag(100)
   record PutErasure(ErasureState erasure) implements StateChange {}

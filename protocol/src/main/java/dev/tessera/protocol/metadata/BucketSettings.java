@@ -1,5 +1,6 @@
 package dev.tessera.protocol.metadata;
 
+import dev.tessera.protocol.notification.NotificationSettings;
 import dev.tessera.protocol.object.Retention;
 import dev.tessera.protocol.tenant.TenantSettings;
 import dev.tessera.rpc.Codec;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lockEnabled implies that versioning is enabled, and is never cleared
  * @param encodedRules the lifecycle rules, which stay encoded because each batch reads the settings
  * @param tenants null unless tenants are enabled, which is permanent; needs wire version 4
+ * @param notifications null unless the bucket has a notification rule; needs wire version 4
  */
 public record BucketSettings(
     long revision,
@@ -24,20 +26,21 @@ public record BucketSettings(
     boolean lockEnabled,
     @Nullable DefaultRetention defaultRetention,
     byte[] encodedRules,
-    @Nullable TenantSettings tenants) {
+    @Nullable TenantSettings tenants,
+    @Nullable NotificationSettings notifications) {
   public static final BucketSettings INITIAL =
       new BucketSettings(0, Versioning.NEVER_ENABLED, false, null, new byte[0]);
 
   private static final Codec<Rules> RULES_CODEC = Codec.of(Rules.class);
 
-  /** Creates settings without tenants. */
+  /** Creates settings without tenants or notifications. */
   public BucketSettings(
       long revision,
       Versioning versioning,
       boolean lockEnabled,
       @Nullable DefaultRetention defaultRetention,
       byte[] encodedRules) {
-    this(revision, versioning, lockEnabled, defaultRetention, encodedRules, null);
+    this(revision, versioning, lockEnabled, defaultRetention, encodedRules, null, null);
   }
 
   /** The order is stored. */
@@ -64,13 +67,19 @@ public record BucketSettings(
   /** Returns the next revision, with {@code newVersioning}. */
   public BucketSettings withVersioning(Versioning newVersioning) {
     return new BucketSettings(
-        revision + 1, newVersioning, lockEnabled, defaultRetention, encodedRules, tenants);
+        revision + 1,
+        newVersioning,
+        lockEnabled,
+        defaultRetention,
+        encodedRules,
+        tenants,
+        notifications);
   }
 
   /** Returns the next revision, with object lock and versioning enabled. */
   public BucketSettings withLock(@Nullable DefaultRetention newDefault) {
     return new BucketSettings(
-        revision + 1, Versioning.ENABLED, true, newDefault, encodedRules, tenants);
+        revision + 1, Versioning.ENABLED, true, newDefault, encodedRules, tenants, notifications);
   }
 
   /** Returns the next revision, with {@code rules}. */
@@ -81,12 +90,31 @@ public record BucketSettings(
         lockEnabled,
         defaultRetention,
         rules.isEmpty() ? new byte[0] : RULES_CODEC.encode(new Rules(rules)),
-        tenants);
+        tenants,
+        notifications);
   }
 
   /** Returns the next revision, with {@code newTenants}. */
   public BucketSettings withTenants(TenantSettings newTenants) {
     return new BucketSettings(
-        revision + 1, versioning, lockEnabled, defaultRetention, encodedRules, newTenants);
+        revision + 1,
+        versioning,
+        lockEnabled,
+        defaultRetention,
+        encodedRules,
+        newTenants,
+        notifications);
+  }
+
+  /** Returns the next revision, with {@code newNotifications}. */
+  public BucketSettings withNotifications(@Nullable NotificationSettings newNotifications) {
+    return new BucketSettings(
+        revision + 1,
+        versioning,
+        lockEnabled,
+        defaultRetention,
+        encodedRules,
+        tenants,
+        newNotifications);
   }
 }

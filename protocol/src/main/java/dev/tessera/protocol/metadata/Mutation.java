@@ -2,6 +2,7 @@ package dev.tessera.protocol.metadata;
 
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.notification.EventType;
 import dev.tessera.protocol.object.Attribute;
 import dev.tessera.protocol.object.ObjectLock;
 import dev.tessera.protocol.object.ObjectRecord;
@@ -60,11 +61,25 @@ public sealed interface Mutation {
     };
   }
 
-  /** Creates or replaces an object. */
+  /**
+   * Creates or replaces an object.
+   *
+   * @param eventType null for a plain PUT, and before wire version 4
+   */
   @Tag(1)
-  record PutObject(ObjectKey key, ObjectRecord object, Condition condition) implements Mutation {
+  record PutObject(
+      ObjectKey key, ObjectRecord object, Condition condition, @Nullable EventType eventType)
+      implements Mutation {
+    public PutObject(ObjectKey key, ObjectRecord object, Condition condition) {
+      this(key, object, condition, null);
+    }
+
+    public PutObject withEventType(EventType newType) {
+      return new PutObject(key, object, condition, newType);
+    }
+
     public PutObject withObject(ObjectRecord newObject) {
-      return new PutObject(key, newObject, condition);
+      return new PutObject(key, newObject, condition, eventType);
     }
   }
 
@@ -81,10 +96,20 @@ public sealed interface Mutation {
     }
   }
 
-  /** Replaces the tags of a version, or of the current object if {@code versionId} is null. */
+  /**
+   * Replaces the tags of a version, or of the current object if {@code versionId} is null.
+   *
+   * @param putsEmptySet whether empty {@code tags} are from a PUT and not from a DELETE, which have
+   *     different events; needs wire version 4
+   */
   @Tag(3)
-  record SetTags(ObjectKey key, List<Attribute> tags, @Nullable VersionId versionId)
+  record SetTags(
+      ObjectKey key, List<Attribute> tags, @Nullable VersionId versionId, boolean putsEmptySet)
       implements Mutation {
+    public SetTags(ObjectKey key, List<Attribute> tags, @Nullable VersionId versionId) {
+      this(key, tags, versionId, false);
+    }
+
     public SetTags(ObjectKey key, List<Attribute> tags) {
       this(key, tags, null);
     }

@@ -39,6 +39,7 @@ class PendingRevocationsTest {
             createKeys("photos"),
             Map.of(),
             Map.of(),
+            Map.of(),
             Map.of());
     PendingRevocations revocations = PendingRevocations.between(published, createKeys("*"), 2);
     return revocations.narrowedKeys().getFirst().grants().getFirst().actions();

@@ -270,7 +270,8 @@ public final class RangeMover {
                                 term.getState().dateLimitMillis(),
                                 term.getState().getDates().deletedMillis(),
                                 term.getState().getDates().lostDates(),
-                                exportWrites(move)))))
+                                exportWrites(move),
+                                term.getState().getOutbox().lastNumber()))))
             : destination.callLeader(
                 MoveRpc.IMPORT,
                 new MoveRpc.ImportRequest(groupId, new GroupCommand.AbortImport(id))),

@@ -32,6 +32,8 @@ public final class RowKeys {
   public static final byte CHANGE_LOG = 'C';
   public static final byte LIFECYCLE_CURSORS = 'F';
   public static final byte GARBAGE = 'G';
+  public static final byte EVENTS = 'J';
+  public static final byte SEQUENCER_HISTORY = 'Q';
   public static final byte DELETION_BACKLOG = 'N';
   public static final byte BACK_REFERENCES = 'R';
   public static final byte REQUEST_HISTORY = 'H';

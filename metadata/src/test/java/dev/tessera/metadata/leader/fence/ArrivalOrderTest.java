@@ -392,7 +392,7 @@ class ArrivalOrderTest {
             sealed.leader(),
             sealed.witness(),
             sealed.fenceSet(),
-            new RangeChange.Adopt(id, 0, List.of(), 0, 0, 0, List.of(), moved)
+            new RangeChange.Adopt(id, 0, List.of(), 0, 0, 0, List.of(), moved, 0)
                 .withReceivedNanos(nowNanos)));
 
     assertThat(delayed.send()).isEqualTo(OVERTAKEN);

@@ -321,6 +321,7 @@ class RestartRangesTest {
         moves,
         0,
         null,
+        null,
         null);
   }
 
