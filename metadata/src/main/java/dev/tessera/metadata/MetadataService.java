@@ -10,6 +10,7 @@ import dev.tessera.metadata.leader.term.NodeContext;
 import dev.tessera.metadata.leader.term.ReplicaRpc;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeRows;
+import dev.tessera.metadata.state.query.KnownResults;
 import dev.tessera.metadata.state.query.QueryEvaluator;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.blob.LocalBlobs;
@@ -319,6 +320,7 @@ public final class MetadataService {
                   new QueryEvaluator(view, state.record())
                       .evaluateQueries(request.queries(), node.readLimits());
               metadataReads.increment(results.size());
+              KnownResults.omitKnownResults(results, request.knownResults());
               // In a later epoch, this replica may be a follower that is ahead of its leader.
               boolean fromLeader = isLeader && state.record().epoch() == request.epoch();
               return new ReadResponse(state.version(), results, fromLeader);

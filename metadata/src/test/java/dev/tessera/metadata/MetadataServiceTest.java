@@ -155,7 +155,7 @@ class MetadataServiceTest implements Scheduler, RpcServer, RpcClient {
   @SuppressWarnings("unchecked") // register stores each handler under its own method.
   private CompletableFuture<ReadResponse> startRead(Query query) {
     return ((Function<ReadRequest, CompletableFuture<ReadResponse>>) handlers.get(MetadataRpc.READ))
-        .apply(new ReadRequest(1, List.of(query), 1_000, 1, List.of(), 0, List.of()));
+        .apply(new ReadRequest(1, List.of(query), 1_000, 1));
   }
 
   /** Returns a log that this node leads, and that commits nothing. */

@@ -34,9 +34,16 @@ public interface Codec<T> {
 
   /** Decodes only the first component of {@code encodedRecord}, with that component's codec. */
   static <C> C readFirstComponent(Codec<C> componentCodec, byte[] encodedRecord) {
+    return componentCodec.read(skipComponentCount(encodedRecord));
+  }
+
+  /**
+   * Returns the components of {@code encodedRecord}, for a caller that decodes only the first ones.
+   * Of those after the first, only a nested record is certain to be present.
+   */
+  static ByteBuf skipComponentCount(byte[] encodedRecord) {
     ByteBuf input = Unpooled.wrappedBuffer(encodedRecord);
-    return componentCodec.read(
-        Primitives.readUnsigned(input) == 0 ? RecordEncoding.createZeros() : input);
+    return Primitives.readUnsigned(input) == 0 ? RecordEncoding.createZeros() : input;
   }
 
   default byte[] encode(T value) {

@@ -70,6 +70,10 @@ final class MessageChecker implements SimulatedNetwork.Observer, SimulatedGroup.
             response instanceof MetadataRpc.ReadResponse served
                 && served.results().size() < read.queries().size(),
             RarePath.PARTIAL_RESPONSE);
+        simulator.countPathIf(
+            response instanceof MetadataRpc.ReadResponse served
+                && served.results().contains(new QueryResult.Unchanged()),
+            RarePath.REFILL_UNCHANGED);
       };
     }
     return response -> countResponse(method, response);

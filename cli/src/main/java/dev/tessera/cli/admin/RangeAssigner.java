@@ -52,13 +52,7 @@ final class RangeAssigner {
       GroupStatus owner = findOwner(leaders, query.getStart());
       MetadataRpc.ReadRequest request =
           new MetadataRpc.ReadRequest(
-              owner.groupId(),
-              List.of(query),
-              COMMIT_TIMEOUT_MILLIS,
-              owner.record().epoch(),
-              List.of(),
-              0,
-              List.of());
+              owner.groupId(), List.of(query), COMMIT_TIMEOUT_MILLIS, owner.record().epoch());
       QueryResult result =
           connection
               .loop()

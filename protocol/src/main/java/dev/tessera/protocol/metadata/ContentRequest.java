@@ -2,7 +2,10 @@ package dev.tessera.protocol.metadata;
 
 import dev.tessera.protocol.blob.AttachedBlob;
 import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.object.Content;
+import dev.tessera.protocol.object.ObjectSummary;
+import dev.tessera.rpc.Codec;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,9 @@ public record ContentRequest(long knownBlobId, int knownEtagHash) {
 
   /** A record may have megabytes of references, and is then not decoded. */
   public static final int MAX_RECORD_BYTES = 16 << 10;
+
+  private static final Codec<ObjectSummary> SUMMARY_CODEC = Codec.of(ObjectSummary.class);
+  private static final Codec<Content> CONTENT_CODEC = Codec.of(Content.class);
 
   /** {@code etag} has no quotes. */
   public static ContentRequest unlessEtagMatches(String etag) {
@@ -37,24 +43,24 @@ public record ContentRequest(long knownBlobId, int knownEtagHash) {
             knownEtagHash == other.knownEtagHash ? knownEtagHash : 0);
   }
 
-  /** Returns the blob to send with {@code result}, or null. */
+  /**
+   * Returns the blob to send with {@code result}, or null. Decodes only the start of its record.
+   */
   public @Nullable BlobRef selectBlob(QueryResult result) {
-    return result instanceof QueryResult.FoundObject found
-            && found.encodedObject().length <= MAX_RECORD_BYTES
-        ? selectBlob(found.decodeObject())
-        : null;
-  }
-
-  /** Returns the blob to send with {@code object}, or null. */
-  public @Nullable BlobRef selectBlob(ObjectRecord object) {
-    List<BlobRef> blobs = object.content().blobs();
+    if (!(result instanceof QueryResult.FoundObject(byte[] encodedObject))
+        || encodedObject.length > MAX_RECORD_BYTES) {
+      return null;
+    }
+    ByteBuf components = Codec.skipComponentCount(encodedObject);
+    ObjectSummary summary = SUMMARY_CODEC.read(components);
+    List<BlobRef> blobs = CONTENT_CODEC.read(components).blobs();
     if (blobs.size() != 1) {
       return null;
     }
     BlobRef blob = blobs.getFirst();
     boolean isKnown =
         (knownBlobId != 0 && blob.id() == knownBlobId)
-            || (knownEtagHash != 0 && object.summary().etag().hashCode() == knownEtagHash);
+            || (knownEtagHash != 0 && summary.etag().hashCode() == knownEtagHash);
     return isKnown || blob.length() > AttachedBlob.MAX_LENGTH ? null : blob;
   }
 }

@@ -83,6 +83,7 @@ public final class MetadataRpc {
    * @param unvalidatedReadCount the sender's reads since its last request that needed no marker; 0
    *     before wire version 4
    * @param contentQueries ascending by index; empty before wire version 4
+   * @param knownResults empty before wire version 4
    */
   public record ReadRequest(
       int groupId,
@@ -91,7 +92,19 @@ public final class MetadataRpc {
       int epoch,
       List<ObjectKey> sampledKeys,
       int unvalidatedReadCount,
-      List<ContentQuery> contentQueries) {}
+      List<ContentQuery> contentQueries,
+      List<KnownResult> knownResults) {
+    /** Creates a request that reports no load, and asks for whole results without blobs. */
+    public ReadRequest(int groupId, List<Query> queries, long maxWaitMillis, int epoch) {
+      this(groupId, queries, maxWaitMillis, epoch, List.of(), 0, List.of(), List.of());
+    }
+  }
+
+  /**
+   * The sender has a result with {@code digest} for the query with {@code queryIndex}, and needs
+   * neither an equal one nor its blob.
+   */
+  public record KnownResult(int queryIndex, ResultDigest digest) {}
 
   /** Asks for the blob of the object that the query with {@code queryIndex} finds. */
   public record ContentQuery(int queryIndex, ContentRequest request) {}

@@ -45,7 +45,8 @@ public sealed interface QueryResult {
           LastChange _,
           Uncounted _,
           ChangesExpired _,
-          QuotaCheck _ ->
+          QuotaCheck _,
+          Unchanged _ ->
           0;
     };
   }
@@ -123,4 +124,8 @@ public sealed interface QueryResult {
   /** {@code isExceeded} is false if the key has no counted tenant. */
   @Tag(14)
   record QuotaCheck(boolean isExceeded) implements QueryResult {}
+
+  /** Replaces a result that has the {@link MetadataRpc.KnownResult} digest of its query. */
+  @Tag(80)
+  record Unchanged() implements QueryResult {}
 }

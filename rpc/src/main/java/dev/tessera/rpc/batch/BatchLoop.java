@@ -81,6 +81,11 @@ public final class BatchLoop {
     return flushNumber;
   }
 
+  /** Returns the least time between two flushes. Callable from any thread. */
+  public long getDelayNanos() {
+    return isShared ? policy.getDelayNanos() : 0;
+  }
+
   /** Returns whether items wait for others here. Callable from any thread. */
   public boolean isDelaying() {
     return getDelayNanos() > 0;
@@ -124,10 +129,6 @@ public final class BatchLoop {
   void addReadyQueue(BatchQueue<?> queue, boolean hasWrites) {
     (hasWrites ? readyWriteQueues : readyReadQueues).add(queue);
     requestFlush();
-  }
-
-  private long getDelayNanos() {
-    return isShared ? policy.getDelayNanos() : 0;
   }
 
   private void requestFlush() {

@@ -64,6 +64,15 @@ enum ReadRule implements Rule {
   CACHE_ENTRY_NAMES_GROUP(
       replaceValue("MetadataCache", "value.getInt(GROUP_ID_OFFSET) != groupId", "false")),
   PARTIAL_RESPONSE_IS_CONTINUED(skipStatement("QueryBatch", "unservedReaders.addAll(readers);")),
+  UNCHANGED_NEEDS_EQUAL_DIGEST(
+      replaceValue(
+          "KnownResults",
+          "known.digest().equals(ResultDigest.of(results.get(known.queryIndex())))",
+          "true")),
+  UNCHANGED_RESULT_FOUND_BY_DIGEST(
+      replaceValue("MetadataCache", "digest.equals(readDigest(value))", "true")),
+  ONLY_EQUAL_ENTRY_GETS_NEW_VERSION(
+      replaceValue("MetadataCache", "readDigest(value).equals(digest)", "true")),
   EMPTY_LISTING_VALIDATED(
       new Patch(
           "ObjectListingRead",
@@ -106,6 +115,9 @@ enum ReadRule implements Rule {
               new Mutant(ARRIVAL_VERSION, MOVES, P2_FRESHNESS),
               new Mutant(CACHE_ENTRY_NAMES_GROUP, MOVES, P2_FRESHNESS),
               new Mutant(PARTIAL_RESPONSE_IS_CONTINUED, WITNESS_FAILOVER, LIVENESS),
+              new Mutant(UNCHANGED_NEEDS_EQUAL_DIGEST, EPOCH_CHANGES, P2_FRESHNESS),
+              new Mutant(UNCHANGED_RESULT_FOUND_BY_DIGEST, EPOCH_CHANGES, P2_FRESHNESS),
+              new Mutant(ONLY_EQUAL_ENTRY_GETS_NEW_VERSION, EPOCH_CHANGES, P2_FRESHNESS),
               new Mutant(EMPTY_LISTING_VALIDATED, BUCKET_DELETION, BUCKET_STATE),
               new Mutant(LISTING_SKIPS_EMITTED_PREFIX, MOVES, WELL_FORMED_PAGE),
               new Mutant(AUDIT_REPORTS_MISMATCH, CORRUPT_WITNESS, ACCURATE_AUDIT),

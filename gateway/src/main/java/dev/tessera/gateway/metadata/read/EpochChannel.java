@@ -6,10 +6,13 @@ import dev.tessera.gateway.hedge.HedgePolicy;
 import dev.tessera.gateway.hedge.PeerState;
 import dev.tessera.gateway.metadata.directory.GroupCalls;
 import dev.tessera.protocol.Versions;
+import dev.tessera.protocol.blob.AttachedBlob;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
+import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.metadata.ResultDigest;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The batches of validations and refills on one batch loop, for one epoch of one group. Readers
@@ -37,6 +41,7 @@ final class EpochChannel {
   private static final int UNVALIDATED_READS_VERSION = WireVersions.VERSION_4;
 
   private static final int ATTACHED_BLOBS_VERSION = WireVersions.VERSION_4;
+  private static final int CONDITIONAL_REFILLS_VERSION = WireVersions.VERSION_4;
 
   private static final BatchQueue.Kind VALIDATIONS =
       new BatchQueue.Kind("validations", /* hasWrites= */ false, 4_096, 2);
@@ -65,9 +70,12 @@ final class EpochChannel {
 
   private final BatchQueue<EpochReader> validations;
 
-  /** Readers without a cache entry. If the leader refills it, they need only a confirmed epoch. */
+  /**
+   * Readers that start with a refill. If the leader serves it, they need only a confirmed epoch.
+   */
   private final BatchQueue<EpochReader> misses;
 
+  private final RefillBenefit benefit;
   private final RefillRouter router;
   private final RefillQueue refills;
   private final RefillQueue followerRefills;
@@ -95,6 +103,7 @@ final class EpochChannel {
     this.replicas = new ArrayList<>(record.getReplicasLeaderFirst());
     this.validations = new BatchQueue<>(loop, VALIDATIONS, _ -> 1, this::sendValidations);
     this.misses = new BatchQueue<>(loop, MISSES, _ -> 1, this::confirmMisses);
+    this.benefit = new RefillBenefit(loop);
     this.router = new RefillRouter(loop.getScheduler(), replicas);
     this.refills = new RefillQueue(Target.HEALTHY_LEADER);
     this.followerRefills = new RefillQueue(Target.FOLLOWER);
@@ -115,6 +124,15 @@ final class EpochChannel {
 
   boolean canAttachBlobs() {
     return calls.getDirectory().allowsWireVersion(ATTACHED_BLOBS_VERSION);
+  }
+
+  boolean canRefillConditionally() {
+    return calls.getDirectory().allowsWireVersion(CONDITIONAL_REFILLS_VERSION);
+  }
+
+  /** Returns whether an entry that is stale with this probability should skip its validation. */
+  boolean prefersRefill(double staleShare) {
+    return benefit.prefersRefill(staleShare);
   }
 
   void requestValidation(EpochReader reader) {
@@ -197,6 +215,7 @@ final class EpochChannel {
                 calls.selectPaths(record.witness().node(), replicas),
                 node -> validateAt(node, request),
                 () -> reportDelay(readers));
+    benefit.measureValidation(call);
     Futures.onComplete(
         call,
         response -> {
@@ -251,18 +270,37 @@ final class EpochChannel {
     }
     return batch.distributeResults(
         response,
-        (reader, entry, blob, isFirstReader) ->
+        (reader, entry, digest, blob, isFirstReader) ->
             loop.deliverResult(
                 reader.executor,
-                () -> {
-                  if (fromLeader && isFirstReader) {
-                    cache.putEntry(reader.query, groupId, entry);
-                  }
-                  if (blob != null && reader.contentRequest != null) {
-                    cache.putBlob(blob);
-                  }
-                  reader.onRefilled(entry, fromLeader);
-                }));
+                () -> deliverEntry(reader, entry, digest, blob, fromLeader, isFirstReader)));
+  }
+
+  /** Runs on the executor of {@code reader}. {@code digest} is that of an unchanged result. */
+  private void deliverEntry(
+      EpochReader reader,
+      CacheEntry received,
+      @Nullable ResultDigest digest,
+      @Nullable AttachedBlob blob,
+      boolean fromLeader,
+      boolean isFirstReader) {
+    reader.isUnchanged = digest != null;
+    QueryResult result =
+        digest == null ? received.result() : cache.findResult(reader.query, digest);
+    if (result == null) {
+      // The known result has been evicted or replaced since the request.
+      reader.knownDigest = null;
+      requestRefill(reader);
+      return;
+    }
+    CacheEntry entry = digest == null ? received : new CacheEntry(received.asOf(), result);
+    if (fromLeader && isFirstReader) {
+      cache.putEntry(reader.query, groupId, entry, digest);
+    }
+    if (blob != null && reader.contentRequest != null) {
+      cache.putBlob(blob);
+    }
+    reader.onRefilled(entry, fromLeader);
   }
 
   private void dropObsoleteReaders(List<EpochReader> readers) {
@@ -310,6 +348,7 @@ final class EpochChannel {
           calls
               .getRefillPolicy()
               .callAnyNode(orderReplicas(), node -> callReplica(node, request), () -> {});
+      benefit.measureRefill(call);
       Futures.onComplete(
           call,
           response -> queue.requeue(distributeEntries(batch, response)),
@@ -336,15 +375,18 @@ final class EpochChannel {
 
     /** Only the leader uses the reports of the group's load. */
     private ReadRequest createRequest(QueryBatch<EpochReader> batch) {
-      List<MetadataRpc.ContentQuery> contentQueries =
-          canAttachBlobs() ? batch.listContentQueries(reader -> reader.contentRequest) : List.of();
-      if (target == Target.FOLLOWER) {
-        return batch.createRequest(groupId, record.epoch(), List.of(), 0, contentQueries);
-      }
-      int readCount = unvalidatedReadCount;
-      unvalidatedReadCount = 0;
-      return batch.createRequest(
-          groupId, record.epoch(), sampler.takeKeys(), readCount, contentQueries);
+      boolean reportsLoad = target != Target.FOLLOWER;
+      int readCount = reportsLoad ? unvalidatedReadCount : 0;
+      unvalidatedReadCount -= readCount;
+      return new ReadRequest(
+          groupId,
+          batch.listQueries(),
+          QueryBatch.MAX_WAIT_MILLIS,
+          record.epoch(),
+          reportsLoad ? sampler.takeKeys() : List.of(),
+          readCount,
+          canAttachBlobs() ? batch.listContentQueries(reader -> reader.contentRequest) : List.of(),
+          batch.listKnownResults(reader -> reader.knownDigest));
     }
 
     private CompletableFuture<ReadResponse> callReplica(NodeRef node, ReadRequest request) {

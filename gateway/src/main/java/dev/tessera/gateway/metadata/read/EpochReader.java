@@ -3,6 +3,7 @@ package dev.tessera.gateway.metadata.read;
 import dev.tessera.protocol.KeyHashes;
 import dev.tessera.protocol.metadata.ContentRequest;
 import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.ResultDigest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import java.util.concurrent.Executor;
@@ -18,6 +19,12 @@ abstract class EpochReader {
 
   /** Asks for the object's blob with a refill. Set before the first request to the channel. */
   @Nullable ContentRequest contentRequest;
+
+  /** That of the cached result, which makes a refill conditional. Set between requests. */
+  @Nullable ResultDigest knownDigest;
+
+  /** Whether the last refill has confirmed the result with {@link #knownDigest}. */
+  boolean isUnchanged;
 
   private final int primaryHash;
   private final int secondaryHash;

@@ -8,6 +8,7 @@ import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.ContentRequest;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
+import dev.tessera.protocol.metadata.ResultDigest;
 import dev.tessera.protocol.tenant.ChangePosition;
 import dev.tessera.rpc.Codec;
 import io.micrometer.core.instrument.Counter;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Objects, 404s and LIST pages, shared by the event loops of a gateway. Nothing invalidates an
- * entry: each use is validated by the witness.
+ * entry: each use is validated by the witness, or confirmed by a refill.
  */
 public final class MetadataCache {
   private static final Codec<Query> QUERY_CODEC = Codec.of(Query.class);
@@ -31,14 +32,24 @@ public final class MetadataCache {
   private static final int OBJECT_BYTES_PER_INDEX_SLOT = 256;
   private static final int PAGE_BYTES_PER_INDEX_SLOT = 1024;
 
-  // A value is asOf, the renewed version, the group ID, and the result. That of an absent object is
-  // empty, and that of
-  // a page starts with the length of its end key. The derived codec would triple the time of
-  // decoding a hit, and double its allocation (journal/gateway-cpu.md).
+  // A value is asOf, the renewed version, the group ID, the history, the digest, and the result.
+  // That of an absent object is empty, and that of a page starts with the length of its end key.
+  // The derived codec would triple the time of decoding a hit, and double its allocation
+  // (journal/gateway-cpu.md).
   private static final int AS_OF_OFFSET = 0;
   private static final int RENEWED_VERSION_OFFSET = Long.BYTES;
   private static final int GROUP_ID_OFFSET = RENEWED_VERSION_OFFSET + Long.BYTES;
-  private static final int RESULT_OFFSET = GROUP_ID_OFFSET + Integer.BYTES;
+  private static final int HISTORY_OFFSET = GROUP_ID_OFFSET + Integer.BYTES;
+  private static final int DIGEST_OFFSET = HISTORY_OFFSET + Byte.BYTES;
+  private static final int RESULT_OFFSET = DIGEST_OFFSET + ResultDigest.BYTES;
+
+  /**
+   * What a read needs to choose its first step.
+   *
+   * @param history see {@link EntryHistory}
+   * @param result null unless it was requested
+   */
+  record EntrySummary(ResultDigest digest, byte history, @Nullable QueryResult result) {}
 
   private final RingCache objects;
 
@@ -88,9 +99,33 @@ public final class MetadataCache {
         : QUERY_CODEC.encode(query);
   }
 
-  /** Returns whether {@code query} probably has an entry, valid or not. */
-  boolean isProbablyPresent(Query query, byte[] key) {
-    return getRing(query).isProbablyPresent(key);
+  /**
+   * Describes the entry of {@code query}, valid or not, or returns null if there is none.
+   *
+   * @param needsRecord whether to copy the record of an object, unless that is long
+   */
+  @Nullable EntrySummary findSummary(Query query, byte[] key, boolean needsRecord) {
+    return getRing(query)
+        .read(
+            key,
+            value ->
+                new EntrySummary(
+                    readDigest(value),
+                    value.get(HISTORY_OFFSET),
+                    needsRecord && value.remaining() <= ContentRequest.MAX_RECORD_BYTES
+                        ? readResult(query, value.position(RESULT_OFFSET))
+                        : null));
+  }
+
+  /** Returns the cached result of {@code query}, valid or not, if it has {@code digest}. */
+  @Nullable QueryResult findResult(Query query, ResultDigest digest) {
+    return getRing(query)
+        .read(
+            createKey(query),
+            value ->
+                digest.equals(readDigest(value))
+                    ? readResult(query, value.position(RESULT_OFFSET))
+                    : null);
   }
 
   /**
@@ -110,8 +145,10 @@ public final class MetadataCache {
               long renewedVersion = value.getLong(RENEWED_VERSION_OFFSET);
               if (value.getInt(GROUP_ID_OFFSET) != groupId
                   || value.getLong(AS_OF_OFFSET) < Math.max(minVersion, floor)) {
+                value.put(HISTORY_OFFSET, EntryHistory.STALE);
                 return null;
               }
+              addCurrentCheck(value);
               if (renewedVersion < renewalVersion) {
                 value.putLong(RENEWED_VERSION_OFFSET, renewalVersion);
               }
@@ -122,15 +159,35 @@ public final class MetadataCache {
   }
 
   public void putEntry(Query query, int groupId, CacheEntry entry) {
-    if (isCacheable(entry.result())) {
-      ByteBuffer value = encodeResult(entry.result());
+    putEntry(query, groupId, entry, null);
+  }
+
+  /** {@code knownDigest} is null, or that of the result of {@code entry}. */
+  void putEntry(Query query, int groupId, CacheEntry entry, @Nullable ResultDigest knownDigest) {
+    if (!isCacheable(entry.result())) {
+      return;
+    }
+    ResultDigest digest = knownDigest != null ? knownDigest : ResultDigest.of(entry.result());
+    byte[] key = createKey(query);
+    Boolean wasEqual =
+        getRing(query)
+            .read(
+                key,
+                value -> {
+                  boolean isEqual = readDigest(value).equals(digest);
+                  if (isEqual) {
+                    addCurrentCheck(writeVersion(value, groupId, entry.asOf()));
+                  }
+                  return isEqual;
+                });
+    if (wasEqual == null || !wasEqual) {
       getRing(query)
           .put(
-              createKey(query),
-              value
-                  .putLong(AS_OF_OFFSET, entry.asOf())
-                  .putLong(RENEWED_VERSION_OFFSET, entry.asOf())
-                  .putInt(GROUP_ID_OFFSET, groupId)
+              key,
+              writeVersion(encodeResult(entry.result()), groupId, entry.asOf())
+                  .put(HISTORY_OFFSET, wasEqual == null ? EntryHistory.NEW : EntryHistory.STALE)
+                  .putLong(DIGEST_OFFSET, digest.high())
+                  .putLong(DIGEST_OFFSET + Long.BYTES, digest.low())
                   .rewind());
     }
   }
@@ -148,18 +205,6 @@ public final class MetadataCache {
     return blobs.isProbablyPresent(blob);
   }
 
-  /** Returns the blob that {@code request} selects from the entry of an object, valid or not. */
-  @Nullable BlobRef findBlob(Query query, byte[] key, ContentRequest request) {
-    QueryResult result =
-        objects.read(
-            key,
-            value ->
-                value.remaining() > ContentRequest.MAX_RECORD_BYTES
-                    ? null
-                    : readResult(query, value.position(RESULT_OFFSET)));
-    return result == null ? null : request.selectBlob(result);
-  }
-
   /** Returns the budget of the results that reads hold outside this cache. */
   ResultBudget getResultBudget() {
     return resultBudget;
@@ -174,6 +219,22 @@ public final class MetadataCache {
         || result instanceof QueryResult.Absent
         || result instanceof QueryResult.LastChange
         || result instanceof QueryResult.ObjectSegment;
+  }
+
+  private static ByteBuffer writeVersion(ByteBuffer value, int groupId, long asOf) {
+    return value
+        .putLong(AS_OF_OFFSET, asOf)
+        .putLong(RENEWED_VERSION_OFFSET, asOf)
+        .putInt(GROUP_ID_OFFSET, groupId);
+  }
+
+  private static void addCurrentCheck(ByteBuffer value) {
+    value.put(HISTORY_OFFSET, EntryHistory.addCurrentCheck(value.get(HISTORY_OFFSET)));
+  }
+
+  private static ResultDigest readDigest(ByteBuffer value) {
+    return new ResultDigest(
+        value.getLong(DIGEST_OFFSET), value.getLong(DIGEST_OFFSET + Long.BYTES));
   }
 
   /** Returns a value with an unset header. */

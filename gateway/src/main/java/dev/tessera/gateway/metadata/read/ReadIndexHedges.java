@@ -116,12 +116,8 @@ final class ReadIndexHedges {
     EpochRecord record = calls.getRecord(groupId);
     QueryBatch<Hedge> batch = new QueryBatch<>(hedges, Hedge::query);
     MetadataRpc.ReadRequest request =
-        batch.createRequest(
-            groupId,
-            record.epoch(),
-            /* sampledKeys= */ List.of(),
-            /* unvalidatedReadCount= */ 0,
-            /* contentQueries= */ List.of());
+        new MetadataRpc.ReadRequest(
+            groupId, batch.listQueries(), QueryBatch.MAX_WAIT_MILLIS, record.epoch());
     GroupCalls sender = senders.get();
     CompletableFuture<MetadataRpc.LinearizableResponse> call =
         sender
@@ -144,7 +140,7 @@ final class ReadIndexHedges {
           List<Hedge> unservedHedges =
               batch.distributeResults(
                   response.reads(),
-                  (hedge, entry, _, isFirstReader) -> {
+                  (hedge, entry, _, _, isFirstReader) -> {
                     if (isFirstReader) {
                       cache.putEntry(hedge.query(), groupId, entry);
                     }

@@ -14,6 +14,7 @@ import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.batch.RequestMeter;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ public final class ValidatedReads {
   private final RequestMeter meter;
   private final CacheAudit audit;
   private final ReadIndexHedges hedges;
+  private final StalenessPredictor predictor = new StalenessPredictor();
+  private final Counter lateRefillCounter;
+  private final Counter unchangedCounter;
   private final Runnable onReadFinished = this::recordReadEnd;
   private int pendingCount;
 
@@ -52,6 +56,8 @@ public final class ValidatedReads {
     this.meter = calls.getLoop().getMeter();
     this.audit = new CacheAudit(calls, route -> selectQueues().getChannel(route), random, metrics);
     this.hedges = new ReadIndexHedges(calls, () -> selectQueues().getCalls(), cache, metrics);
+    this.lateRefillCounter = metrics.counter("tessera.cache.misses.validated");
+    this.unchangedCounter = metrics.counter("tessera.cache.misses.unchanged");
   }
 
   public void startRead(Query query, ReadListener listener) {
@@ -134,6 +140,11 @@ public final class ValidatedReads {
     /** The leader has applied each write of this query that an entry up to this version shows. */
     private long provenVersion;
 
+    /** Whether the cached entry would suffice if it is current. It then had {@link #history}. */
+    private boolean isPredicted;
+
+    private byte history;
+    private boolean validatesFirst;
     private boolean hasRecentWrite;
     private boolean confirmed;
     private boolean validated;
@@ -154,7 +165,16 @@ public final class ValidatedReads {
 
     void start() {
       contentRequest = read.getContentRequest();
-      if (cache.isProbablyPresent(query, cacheKey) && !lacksBlob()) {
+      MetadataCache.EntrySummary summary =
+          cache.findSummary(query, cacheKey, contentRequest != null);
+      isPredicted = summary != null && !lacksBlob(summary.result());
+      if (summary != null && isPredicted) {
+        history = summary.history();
+        knownDigest = channel.canRefillConditionally() ? summary.digest() : null;
+        validatesFirst =
+            knownDigest == null || !channel.prefersRefill(predictor.getStaleShare(query, history));
+      }
+      if (validatesFirst) {
         read.traceNode(channel.getRecord().witness().node());
         channel.requestValidation(this);
       } else {
@@ -164,12 +184,12 @@ public final class ValidatedReads {
     }
 
     /**
-     * Returns whether the blob of the cached object is needed and not cached. A refill then takes
-     * one round trip, and a validation would take a second one for the blob.
+     * Returns whether the blob of the {@code cached} object is needed and not cached. A refill then
+     * takes one round trip, and a validation would take a second one for the blob.
      */
-    private boolean lacksBlob() {
+    private boolean lacksBlob(@Nullable QueryResult cached) {
       ContentRequest request = contentRequest;
-      BlobRef blob = request == null ? null : cache.findBlob(query, cacheKey, request);
+      BlobRef blob = request == null || cached == null ? null : request.selectBlob(cached);
       if (request == null || blob == null) {
         return false;
       }
@@ -342,8 +362,16 @@ public final class ValidatedReads {
         return;
       }
       cache.countRead(!missed);
+      if (isPredicted) {
+        predictor.recordCheck(query, history, validatesFirst ? missed : !isUnchanged);
+      }
       if (!missed) {
         audit.sampleHit(channel, query, valid);
+      } else if (validatesFirst) {
+        lateRefillCounter.increment();
+      }
+      if (isUnchanged) {
+        unchangedCounter.increment();
       }
       read.completeRead(valid.result());
     }

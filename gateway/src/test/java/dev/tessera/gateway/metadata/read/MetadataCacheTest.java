@@ -33,7 +33,7 @@ class MetadataCacheTest {
   void storesNoRejection() {
     cache.putEntry(QUERY, 1, new CacheEntry(10, new QueryResult.BucketClosed()));
     cache.putEntry(QUERY, 1, new CacheEntry(10, new QueryResult.WrongRange()));
-    assertThat(isProbablyPresent(QUERY)).isFalse();
+    assertThat(hasEntry(QUERY)).isFalse();
     assertThat(findValidEntry(QUERY, 1, 0, 0)).isNull();
   }
 
@@ -58,15 +58,13 @@ class MetadataCacheTest {
           1,
           new CacheEntry(10, new QueryResult.FoundObject(new byte[1 << 14])));
     }
-    assertThat(
-            IntStream.range(0, 1_000)
-                .filter(index -> isProbablyPresent(createQuery(index)))
-                .count())
+    assertThat(IntStream.range(0, 1_000).filter(index -> hasEntry(createQuery(index))).count())
         .isBetween(32L, 64L);
   }
 
-  private boolean isProbablyPresent(Query query) {
-    return cache.isProbablyPresent(query, MetadataCache.createKey(query));
+  private boolean hasEntry(Query query) {
+    return cache.findSummary(query, MetadataCache.createKey(query), /* needsRecord= */ false)
+        != null;
   }
 
   private CacheEntry findValidEntry(
