@@ -48,6 +48,10 @@ final class ClusterMetrics {
           node -> node.info().role() == role && node.info().live() ? 1 : 0,
           tags);
       registerNodeSum(
+          "cluster.nodes.slow",
+          node -> node.info().role() == role && node.info().slow() ? 1 : 0,
+          tags);
+      registerNodeSum(
           "cluster.nodes.down",
           node -> node.info().role() == role && !node.info().live() && !node.isDrained() ? 1 : 0,
           tags);

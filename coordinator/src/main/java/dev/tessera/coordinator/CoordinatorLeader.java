@@ -10,6 +10,7 @@ import dev.tessera.coordinator.placement.DecommissionRules;
 import dev.tessera.coordinator.placement.ObservedNode;
 import dev.tessera.coordinator.placement.PlacementPlanner;
 import dev.tessera.coordinator.placement.RestartPlanner;
+import dev.tessera.coordinator.placement.SlowNodeDetector;
 import dev.tessera.coordinator.placement.StatusBuilder;
 import dev.tessera.coordinator.placement.UnownedRanges;
 import dev.tessera.protocol.cluster.ClusterState;
@@ -72,6 +73,7 @@ final class CoordinatorLeader {
   private final BucketChangeFence bucketFence = new BucketChangeFence();
   private final FormerIdExpiry formerIdExpiry = new FormerIdExpiry();
   private final UnownedRanges unownedRanges = new UnownedRanges();
+  private final SlowNodeDetector slowNodes = new SlowNodeDetector();
   private final NodeTracker tracker;
   private final CoordinatorMembership membership;
   private final SharedRound leadershipCheck = new SharedRound(this::confirmLeadership);
@@ -335,7 +337,7 @@ final class CoordinatorLeader {
     long nowMillis = scheduler.getMillis();
     boolean formed = !state.map().groups().isEmpty();
     nextPlanMillis = nowMillis + (formed ? PLAN_PERIOD_MILLIS : TICK_MILLIS);
-    ClusterView view = buildView(state);
+    ClusterView view = slowNodes.markSlowNodes(buildView(state), nowMillis);
     metrics.setStatus(buildStatus(view, state));
     membership.convergeVoters(view, publisher.getPublishedMap());
     List<StateChange> changes =

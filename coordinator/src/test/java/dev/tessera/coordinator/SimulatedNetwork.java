@@ -39,6 +39,9 @@ final class SimulatedNetwork {
   /** Whether the request of a call to an address is lost. */
   BiPredicate<String, RpcMethod<?, ?>> requestLoss = (_, _) -> false;
 
+  /** What an address's link adds to each message that it sends or receives. */
+  final Map<String, Long> linkDelaysMillis = new HashMap<>();
+
   /** Receives the destination of every call. */
   Consumer<String> callObserver = _ -> {};
 
@@ -168,8 +171,12 @@ final class SimulatedNetwork {
                     new RpcException(RpcException.Code.DISCONNECTED, "Rejected")));
       } else if (isConnected(this, server) && !requestLoss.test(address, method)) {
         byte[] bytes = method.requestCodec().encode(request);
+        long delayMillis =
+            1
+                + linkDelaysMillis.getOrDefault(this.address, 0L)
+                + linkDelaysMillis.getOrDefault(address, 0L);
         server.schedule(
-            1,
+            delayMillis,
             () ->
                 server
                     .handlers
@@ -181,7 +188,8 @@ final class SimulatedNetwork {
                     .apply(bytes)
                     .whenComplete((response, failure) -> {
                       if (!responseLoss.test(method)) {
-                        schedule(1, () -> completeCall(result, method, response, failure));
+                        schedule(
+                            delayMillis, () -> completeCall(result, method, response, failure));
                       }
                     }));
       }

@@ -228,6 +228,9 @@ final class Node {
                     getAwaitedAddresses(),
                     credentials.getKeys().listFingerprints())));
     client.addListener(Runnable::run, this::followWireVersion);
+    if (info.role() == NodeInfo.Role.STORAGE || info.role() == NodeInfo.Role.WITNESS) {
+      client.reportSpeed(new SpeedSampler(meters)::sampleSpeed);
+    }
     NodeIdentity identity = diskIdentity;
     if (identity == null) {
       DisklessObserver.start(server, loop.scheduler());

@@ -3,13 +3,16 @@ package dev.tessera.simulation;
 import dev.tessera.coordinator.placement.ClusterView;
 import dev.tessera.coordinator.placement.ObservedNode;
 import dev.tessera.coordinator.placement.PlacementPlanner;
+import dev.tessera.coordinator.placement.SlowNodeDetector;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
+import dev.tessera.protocol.cluster.MachineSpeed;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeReport;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.rpc.NodeRef;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +28,9 @@ final class SimulatedCoordinator {
   /** The last observation of every identity that a storage node has had. */
   private final Map<NodeRef, ObservedNode> observations = new LinkedHashMap<>();
 
+  private final SlowNodeDetector slowNodes = new SlowNodeDetector();
   private NodeRef drainingNode;
+  private final Map<NodeRef, Integer> lostCpuPercents = new HashMap<>();
   private boolean stopped;
 
   SimulatedCoordinator(Cluster cluster) {
@@ -50,6 +55,11 @@ final class SimulatedCoordinator {
     stopped = true;
   }
 
+  /** Changes only what {@code node} reports, and not its speed. */
+  void setLostCpuPercent(NodeRef node, int percent) {
+    lostCpuPercents.put(node, percent);
+  }
+
   /** Decommissions {@code node}, and puts the previously draining node back in service. */
   void drainNode(NodeRef node) {
     drainingNode = node;
@@ -68,7 +78,10 @@ final class SimulatedCoordinator {
   private void observeNodes() {
     observations.replaceAll((_, old) ->
         new ObservedNode(
-            old.info().withState(false, old.info()), NodeHealth.SUPERSEDED, NodeReport.EMPTY, 0));
+            old.info().withState(false, old.info()).withSlow(old.info().slow()),
+            NodeHealth.SUPERSEDED,
+            NodeReport.EMPTY,
+            0));
     for (StorageNode node : cluster.getStorageNodes()) {
       NodeRef self = node.getSelf();
       boolean live = node.getProcess().isRunning();
@@ -82,7 +95,11 @@ final class SimulatedCoordinator {
               "",
               live,
               self.equals(drainingNode));
-      NodeReport report = new NodeReport(node.getMetadataService().describeGroups(), null);
+      ObservedNode previous = observations.get(self);
+      info = info.withSlow(previous != null && previous.info().slow());
+      NodeReport report =
+          new NodeReport(node.getMetadataService().describeGroups(), null)
+              .withSpeed(new MachineSpeed(self.id(), lostCpuPercents.getOrDefault(self, 0), 0, 0));
       observations.put(
           self, new ObservedNode(info, live ? NodeHealth.LIVE : NodeHealth.DOWN, report, 0));
     }
@@ -96,7 +113,10 @@ final class SimulatedCoordinator {
             nodes.stream().map(ObservedNode::info).toList(),
             cluster.getGroups().stream().map(cluster::getPlacement).toList(),
             List.of());
-    ClusterView view = new ClusterView(map, nodes, List.of(), Map.of());
+    ClusterView view =
+        slowNodes.markSlowNodes(
+            new ClusterView(map, nodes, List.of(), Map.of()), simulator.getMillis());
+    view.getNodes().forEach(node -> observations.put(node.info().ref(), node));
     for (StateChange change : PlacementPlanner.planChanges(view, 0, simulator.splitRandom())) {
       if (change instanceof StateChange.PutGroup(GroupPlacement group)) {
         simulator.countPath(RarePath.REPLACEMENT_PLANNED);

@@ -186,7 +186,8 @@ public final class StatusCommand implements Callable<Integer> {
           info.ref().address(),
           info.zone(),
           node.health().name().toLowerCase(Locale.ROOT)
-              + (node.isDrained() ? ", drained" : info.draining() ? ", draining" : ""),
+              + (node.isDrained() ? ", drained" : info.draining() ? ", draining" : "")
+              + (info.slow() ? ", slow" : ""),
           info.role() == NodeInfo.Role.GATEWAY ? null : node.groupCount(),
           hasBlobs ? node.volumeCount() : null,
           hasBlobs ? Sizes.format(node.liveBytes()) : null,

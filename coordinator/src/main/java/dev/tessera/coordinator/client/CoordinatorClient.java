@@ -15,6 +15,7 @@ import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
 import dev.tessera.protocol.cluster.DeletedKey;
 import dev.tessera.protocol.cluster.LostHistory;
+import dev.tessera.protocol.cluster.MachineSpeed;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeReport;
 import dev.tessera.protocol.cluster.StateDelta;
@@ -65,6 +66,7 @@ public final class CoordinatorClient {
 
   private final Scheduler scheduler;
   private final PeerProber prober;
+  private final RoundTripMeter roundTrips;
   private final InstantSource wallClock;
   private final NodeInfo self;
   private final CoordinatorConnection connection;
@@ -76,6 +78,7 @@ public final class CoordinatorClient {
   private Supplier<List<Integer>> lostGroupIds = List::of;
   private Supplier<@Nullable LostHistory> lostHistoryReports = () -> null;
   private Supplier<NodeReport.@Nullable MetadataDisk> metadataDiskReports = () -> null;
+  private @Nullable Supplier<MachineSpeed> speedSamples;
   private BooleanSupplier isDiskSlow = () -> false;
   private BooleanSupplier hasDivergedReplica = () -> false;
   private volatile BooleanSupplier canServe = () -> true;
@@ -93,6 +96,7 @@ public final class CoordinatorClient {
       NodeInfo self) {
     this.scheduler = scheduler;
     this.prober = new PeerProber(client.getFailureDetector(), self);
+    this.roundTrips = new RoundTripMeter(scheduler, client, self);
     this.wallClock = wallClock;
     this.self = self;
     this.local = new LocalState(scheduler);
@@ -160,6 +164,11 @@ public final class CoordinatorClient {
 
   public void reportSlowDisk(BooleanSupplier isSlow) {
     isDiskSlow = isSlow;
+  }
+
+  /** Sets the source of {@link NodeReport#speed}, to which the client adds the round trip. */
+  public void reportSpeed(Supplier<MachineSpeed> samples) {
+    speedSamples = samples;
   }
 
   /** Sets the condition of {@link NodeReport#divergedReplica}. */
@@ -341,7 +350,8 @@ public final class CoordinatorClient {
                 hasDivergedReplica.getAsBoolean(),
                 lostGroupIds.get(),
                 metadataDiskReports.get(),
-                lostHistoryReports.get()),
+                lostHistoryReports.get(),
+                sampleSpeed()),
             wallClock.millis(),
             startedWithGroups);
     Futures.onComplete(
@@ -362,6 +372,14 @@ public final class CoordinatorClient {
           recordHeartbeatFailure(failure);
           scheduleHeartbeat(requestMillis);
         });
+  }
+
+  private @Nullable MachineSpeed sampleSpeed() {
+    if (speedSamples == null || !getMap().allowsWireVersion(MachineSpeed.WIRE_VERSION)) {
+      return null;
+    }
+    roundTrips.sampleNextPeer(getMap());
+    return speedSamples.get().withRoundTripMicros(roundTrips.getRoundTripMicros());
   }
 
   private void recordHeartbeatFailure(Throwable failure) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tessera.protocol.blob.BlobReport;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.NodeHealth;
+import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.NodeRef;
@@ -69,6 +70,17 @@ public final class ClusterView {
         }
       }
     }
+  }
+
+  /** Returns this view with {@code changedNodes} in place of the nodes with their IDs. */
+  ClusterView withNodes(List<NodeInfo> changedNodes) {
+    Map<Integer, ObservedNode> changed = new LinkedHashMap<>(nodes);
+    for (NodeInfo info : changedNodes) {
+      changed.computeIfPresent(
+          info.ref().id(),
+          (_, node) -> new ObservedNode(info, node.health(), node.report(), node.stateVersion()));
+    }
+    return new ClusterView(map, List.copyOf(changed.values()), coordinators, witnessLoads);
   }
 
   public ClusterMap getMap() {

@@ -298,11 +298,13 @@ final class GroupPlanner {
       return;
     }
     NodeRef current = group.replicas().getFirst();
-    NodePool.toRefs(
-            view.getNodes(group.replicas()).stream().filter(ObservedNode::isAvailable).toList())
-        .stream()
+    List<ObservedNode> nodes = view.getNodes(group.replicas());
+    boolean isLeaderSlow = nodes.getFirst().info().slow();
+    nodes.stream()
+        .filter(node -> node.isAvailable() && !node.info().slow())
+        .map(node -> node.info().ref())
         .min(Comparator.comparingInt(this::getLeaderCount))
-        .filter(leader -> getLeaderCount(leader) + 1 < getLeaderCount(current))
+        .filter(leader -> isLeaderSlow || getLeaderCount(leader) + 1 < getLeaderCount(current))
         .ifPresent(leader -> {
           List<NodeRef> replicas = new ArrayList<>(group.replicas());
           Collections.swap(replicas, 0, replicas.indexOf(leader));

@@ -42,6 +42,7 @@ final class WitnessPlanner {
   private final Map<Integer, Map<Integer, Integer>> cellShardCounts = new HashMap<>();
 
   private final int evenShardCount;
+  private final boolean avoidsSlowWitnesses;
 
   /** The witnesses that got a running group in this round, other than by balancing. */
   private final Set<Integer> recipientIds = new HashSet<>();
@@ -51,6 +52,8 @@ final class WitnessPlanner {
     this.groups = new ArrayList<>(groups);
     List<ObservedNode> witnesses =
         view.getNodes(node -> node.info().role() == NodeInfo.Role.WITNESS && node.isAvailable());
+    this.avoidsSlowWitnesses = !witnesses.stream().allMatch(node -> node.info().slow());
+    witnesses = witnesses.stream().filter(node -> !isAvoided(node)).toList();
     this.byCount = new NodePool(witnesses, Map.of(), random);
     this.byLoad = new NodePool(witnesses, Map.of(), random);
     this.evenShardCount = groups.size() / Math.max(1, witnesses.size());
@@ -129,7 +132,14 @@ final class WitnessPlanner {
 
   private boolean needsWitness(GroupPlacement group) {
     ObservedNode witness = view.findNode(group.preferredWitness());
-    return witness == null || witness.isLeaving() || witness.health() == NodeHealth.DOWN;
+    return witness == null
+        || witness.isLeaving()
+        || witness.health() == NodeHealth.DOWN
+        || isAvoided(witness);
+  }
+
+  private boolean isAvoided(ObservedNode witness) {
+    return avoidsSlowWitnesses && witness.info().slow();
   }
 
   private @Nullable ObservedNode selectWitness(GroupPlacement group) {

@@ -31,6 +31,7 @@ public final class StorageModel {
   public final Set<Integer> laggingNodeIds = new HashSet<>();
   public final Map<Integer, List<NodeRef>> fenceSets = new HashMap<>();
   public final Map<Integer, VolumeReport> handoverReports = new HashMap<>();
+  public final Map<Integer, Integer> readRatesByGroupId = new HashMap<>();
   public boolean keepsVoters;
   final Set<Integer> groupIdsWithoutRanges = new HashSet<>();
 
@@ -90,7 +91,8 @@ public final class StorageModel {
         lostGroupIdsByNodeId.getOrDefault(nodeId, List.of()),
         new NodeReport.MetadataDisk(
             CAPACITY_BYTES, metadataFreeBytes.getOrDefault(nodeId, CAPACITY_BYTES)),
-        lostHistoriesByNodeId.get(nodeId));
+        lostHistoriesByNodeId.get(nodeId),
+        null);
   }
 
   private void saveMap(int nodeId, ClusterMap map) {
@@ -153,7 +155,7 @@ public final class StorageModel {
                   false,
                   0,
                   0,
-                  0));
+                  readRatesByGroupId.getOrDefault(group.id(), 0)));
     }
     if (keepsVoters) {
       return;

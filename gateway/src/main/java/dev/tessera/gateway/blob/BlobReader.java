@@ -201,7 +201,9 @@ final class BlobReader {
         int cost =
             (state.acceptsHedges() ? 0 : 2)
                 + (state == PeerState.HEALTHY && !latencies.isSlow(node) ? 0 : 1)
-                + (health.isLagging(node) || directory.getIndex().isReportedDead(node) ? 1 : 0);
+                + (health.isLagging(node) || directory.getIndex().isReportedDeadOrSlow(node)
+                    ? 1
+                    : 0);
         if (cost < lowestCost && !askedNodes.contains(node)) {
           best = node;
           lowestCost = cost;

@@ -25,6 +25,7 @@ final class VolumeIndex {
   private final Map<Integer, NodeRef> replicas = new HashMap<>();
   private final Map<Integer, String> zones = new HashMap<>();
   private final Set<Integer> deadNodeIds = new HashSet<>();
+  private final Set<Integer> slowNodeIds = new HashSet<>();
   private final List<Volume> writableVolumes = new ArrayList<>();
   private final Map<ReplicaSet, List<Volume>> writableByReplicaSet = new HashMap<>();
   private final Map<Integer, List<Volume>> writableByNodeId = new HashMap<>();
@@ -55,6 +56,8 @@ final class VolumeIndex {
       zones.put(node.ref().id(), node.zone());
       if (!node.live()) {
         deadNodeIds.add(node.ref().id());
+      } else if (node.slow()) {
+        slowNodeIds.add(node.ref().id());
       }
     }
   }
@@ -101,6 +104,11 @@ final class VolumeIndex {
   /** Returns whether the coordinator has missed the node's heartbeats. This is only a hint. */
   boolean isReportedDead(NodeRef node) {
     return deadNodeIds.contains(node.id());
+  }
+
+  /** Returns whether the coordinator reports the node as dead or as {@link NodeInfo#slow}. */
+  boolean isReportedDeadOrSlow(NodeRef node) {
+    return isReportedDead(node) || slowNodeIds.contains(node.id());
   }
 
   List<Volume> listWritableVolumes() {

@@ -173,7 +173,7 @@ final class VolumeSelector {
     for (NodeRef node : nodes) {
       if (health.getState(node) != PeerState.HEALTHY
           || health.getLatencies().isSlow(node)
-          || directory.getIndex().isReportedDead(node)) {
+          || directory.getIndex().isReportedDeadOrSlow(node)) {
         return false;
       }
     }
@@ -228,14 +228,16 @@ final class VolumeSelector {
 
   /** Orders volumes by their second-best replica, then their worst, then the coordinator's hint. */
   private int computeCost(Volume volume, PeerState second, PeerState worst) {
-    int deadHint =
-        volume.replicas().stream().anyMatch(directory.getIndex()::isReportedDead) ? 1 : 0;
+    VolumeIndex index = directory.getIndex();
+    int hintRank =
+        (volume.replicas().stream().anyMatch(index::isReportedDead) ? 1 : 0)
+            + (volume.replicas().stream().anyMatch(index::isReportedDeadOrSlow) ? 1 : 0);
     int secondRank =
         switch (second) {
           case HEALTHY -> 0;
           case BACKOFF -> 1;
           case OVERDUE, SUSPECTED, FAILING, FULL -> 2;
         };
-    return secondRank * 4 + (worst == second ? 0 : 2) + deadHint;
+    return secondRank * 6 + (worst == second ? 0 : 3) + hintRank;
   }
 }

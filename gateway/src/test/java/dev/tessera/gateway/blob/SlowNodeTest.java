@@ -7,6 +7,7 @@ import dev.tessera.cache.BlobCache;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
@@ -34,7 +35,7 @@ class SlowNodeTest implements RpcClient {
   private static final int VOLUME_COUNT = 4;
   private static final long USUAL_MILLIS = 3;
   private static final long SLOW_MILLIS = 19;
-  private static final ClusterMap MAP =
+  private ClusterMap map =
       new ClusterMap(
           1,
           List.of(),
@@ -49,7 +50,7 @@ class SlowNodeTest implements RpcClient {
           BatchLoop.createLocal(scheduler, FixedBatchPolicy.IDLE, metrics),
           this,
           random.split(),
-          new VolumeDirectory(() -> MAP),
+          new VolumeDirectory(() -> map),
           () -> completedFuture(Empty.INSTANCE),
           new AtomicInteger(),
           metrics);
@@ -68,6 +69,20 @@ class SlowNodeTest implements RpcClient {
 
     firstNodeMillis = USUAL_MILLIS;
     sendRequests(writes);
+    assertThat(sendRequests(writes)).isGreaterThan(usualCount * 4 / 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void avoidsANodeWhileTheMapMarksItSlow(boolean writes) {
+    int usualCount = sendRequests(writes);
+    NodeInfo node =
+        new NodeInfo(new NodeRef(1, "1"), "", NodeInfo.Role.STORAGE, "", "", true, false);
+
+    map = new ClusterMap(2, List.of(node.withSlow(true)), List.of(), map.volumes());
+    assertThat(sendRequests(writes)).isZero();
+
+    map = new ClusterMap(3, List.of(node), List.of(), map.volumes());
     assertThat(sendRequests(writes)).isGreaterThan(usualCount * 4 / 5);
   }
 

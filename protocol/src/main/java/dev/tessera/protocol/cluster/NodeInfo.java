@@ -12,6 +12,8 @@ import dev.tessera.rpc.WireVersions;
  * @param abandoned whether it was decommissioned while it was down, and has not returned since. No
  *     volume then waits for its blobs
  * @param maxWireVersion the newest wire format version that its release supports; 0 for 0.1.0
+ * @param slow whether its machine is much slower than those of similar nodes, so that it should get
+ *     no work that another node can do; false before wire version 4
  */
 public record NodeInfo(
     NodeRef ref,
@@ -22,7 +24,21 @@ public record NodeInfo(
     boolean live,
     boolean draining,
     boolean abandoned,
-    int maxWireVersion) {
+    int maxWireVersion,
+    boolean slow) {
+  public NodeInfo(
+      NodeRef ref,
+      String name,
+      Role role,
+      String zone,
+      String metricsUrl,
+      boolean live,
+      boolean draining,
+      boolean abandoned,
+      int maxWireVersion) {
+    this(ref, name, role, zone, metricsUrl, live, draining, abandoned, maxWireVersion, false);
+  }
+
   public NodeInfo(
       NodeRef ref,
       String name,
@@ -34,7 +50,7 @@ public record NodeInfo(
     this(ref, name, role, zone, metricsUrl, live, draining, false, WireVersions.SUPPORTED.max());
   }
 
-  /** Returns this node with {@code live} and the operator's decisions in {@code registered}. */
+  /** Returns this node with {@code live} and the decisions in {@code registered}. */
   public NodeInfo withState(boolean live, NodeInfo registered) {
     return new NodeInfo(
         ref,
@@ -45,13 +61,19 @@ public record NodeInfo(
         live,
         registered.draining,
         registered.abandoned && !live,
-        maxWireVersion);
+        maxWireVersion,
+        registered.slow && live && !registered.draining);
   }
 
   /** Returns this node after an operator has started or cancelled its decommissioning. */
   public NodeInfo withDraining(boolean draining) {
     return new NodeInfo(
-        ref, name, role, zone, metricsUrl, live, draining, draining && !live, maxWireVersion);
+        ref, name, role, zone, metricsUrl, live, draining, draining && !live, maxWireVersion, slow);
+  }
+
+  public NodeInfo withSlow(boolean slow) {
+    return new NodeInfo(
+        ref, name, role, zone, metricsUrl, live, draining, abandoned, maxWireVersion, slow);
   }
 
   /** The kinds of process. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param metadataDisk null unless the node runs the metadata service, and before wire version 3
  * @param lostHistory null unless a resume has removed groups from the node's copy of the state, and
  *     before wire version 3
+ * @param speed null unless the node is a storage node or a witness, and before wire version 4
  */
 public record NodeReport(
     @Nullable List<GroupStatus> groups,
@@ -29,7 +30,8 @@ public record NodeReport(
     boolean divergedReplica,
     List<Integer> lostGroupIds,
     @Nullable MetadataDisk metadataDisk,
-    @Nullable LostHistory lostHistory) {
+    @Nullable LostHistory lostHistory,
+    @Nullable MachineSpeed speed) {
   /**
    * The file system of a node's metadata replicas.
    *
@@ -63,6 +65,21 @@ public record NodeReport(
         divergedReplica,
         List.of(),
         null,
+        null,
         null);
+  }
+
+  public NodeReport withSpeed(MachineSpeed newSpeed) {
+    return new NodeReport(
+        groups,
+        blobs,
+        unreachableNodeIds,
+        slowDisk,
+        unready,
+        divergedReplica,
+        lostGroupIds,
+        metadataDisk,
+        lostHistory,
+        newSpeed);
   }
 }

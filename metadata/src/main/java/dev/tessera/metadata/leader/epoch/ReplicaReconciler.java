@@ -14,29 +14,26 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Moves a group's replicas toward the coordinator's placement, one step at a time: add a voter,
  * open an epoch whose fence set is the target, and only then remove the old voter. The addition
  * itself removes a voter that has failed. That replica keeps its files while it is in the fence
- * set. It then keeps the leadership on the preferred replica, unless that has a slow machine.
+ * set. It then keeps the leadership on the preferred replica.
  */
 public final class ReplicaReconciler {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaReconciler.class);
+
   private static final long NEW_GROUP_MILLIS = 5_000;
 
   private final LeaderTerm term;
   private final EpochSupervisor epochs;
   private final HandoverBackoff handovers;
-  private final StolenTimeComparison stolenTimes;
 
   public ReplicaReconciler(LeaderTerm term, EpochSupervisor epochs, HandoverBackoff handovers) {
     this.term = term;
     this.epochs = epochs;
     this.handovers = handovers;
-    this.stolenTimes = new StolenTimeComparison(term);
+
     handovers.startTerm(term.getMillis());
   }
 
@@ -79,11 +76,11 @@ public final class ReplicaReconciler {
     if (!target.contains(self)) {
       term.getLog().resignLeadership(target);
     } else if (target.getFirst().equals(self)) {
-      return leaveIfSlow(target.subList(1, target.size()));
+      return completedFuture(Empty.INSTANCE);
     } else if (isNewGroup()) {
       term.getLog().transferLeadership(target.getFirst());
     } else {
-      return returnLeadership(target.getFirst());
+      returnLeadership(target.getFirst());
     }
     return completedFuture(Empty.INSTANCE);
   }
@@ -103,32 +100,12 @@ public final class ReplicaReconciler {
                         "node=" + node + " may be a replica of groupId=" + term.getGroupId())));
   }
 
-  private CompletableFuture<?> leaveIfSlow(List<NodeRef> followers) {
-    return stolenTimes
-        .findFasterFollower(followers)
-        .thenAccept(faster -> {
-          if (term.isActive() && handovers.tryLeave(faster.isPresent(), term.getMillis())) {
-            LOGGER.info(
-                "The leader of groupId={} hands over to node={}, because its machine has stolenCpuPercent={}",
-                term.getGroupId(),
-                faster.orElseThrow(),
-                term.getNode().stolenCpuPercent().getAsInt());
-            term.getLog().transferLeadership(faster.orElseThrow());
-          }
-        });
-  }
-
-  private CompletableFuture<?> returnLeadership(NodeRef preferred) {
-    return stolenTimes
-        .isSlower(preferred)
-        .thenAccept(isSlower -> {
-          boolean isSuspected =
-              term.getNode().rpc().getFailureDetector().isSuspected(preferred.address());
-          if (term.isActive()
-              && handovers.tryStartHandover(isSlower || isSuspected, term.getMillis())) {
-            term.getLog().transferLeadership(preferred);
-          }
-        });
+  private void returnLeadership(NodeRef preferred) {
+    boolean isSuspected =
+        term.getNode().rpc().getFailureDetector().isSuspected(preferred.address());
+    if (handovers.tryStartHandover(isSuspected, term.getMillis())) {
+      term.getLog().transferLeadership(preferred);
+    }
   }
 
   private boolean isFormerReplica(NodeRef node, boolean ignoresPlacement) {

@@ -1,0 +1,122 @@
+package dev.tessera.coordinator.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tessera.protocol.cluster.NodeInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides {@link NodeInfo#slow} for the whole cluster (journal/slow-nodes.md). The flags are in the
+ * map, so a new coordinator leader keeps them, and only starts their timers again.
+ */
+public final class SlowNodeDetector {
+  /** A node becomes slow at this {@link SpeedComparison#computeExcess excess}. */
+  private static final double MIN_SLOW_EXCESS = 1;
+
+  /** Lower, so that a machine near the limit above does not get its load back. */
+  private static final double MAX_RECOVERED_EXCESS = 0.5;
+
+  private static final long MIN_SLOW_MILLIS = 2_500;
+  private static final long MIN_RECOVERY_MILLIS = 15_000;
+  private static final int RECOVERY_BACKOFF_FACTOR = 4;
+  private static final long MAX_RECOVERY_MILLIS = 960_000;
+
+  /** A node that is slow again within this time of its recovery needs longer for the next one. */
+  private static final long BACKOFF_RESET_MILLIS = 300_000;
+
+  /** At most one of this many nodes of a kind is slow, so that the others can take their load. */
+  private static final int NODES_PER_SLOW_NODE = 6;
+
+  private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
+
+  /** Only nodes of one kind have comparable machines. */
+  private record Kind(NodeInfo.Role role, boolean hasMetadata) {}
+
+  private static final class History {
+    private double excess;
+
+    /** The last time at which the node gave no reason to change its flag. */
+    private long lastStableMillis;
+
+    private long recoveryMillis = MIN_RECOVERY_MILLIS;
+    private long backoffEndMillis = Long.MIN_VALUE;
+
+    History(long nowMillis) {
+      lastStableMillis = nowMillis;
+    }
+  }
+
+  private final Map<Integer, History> histories = new HashMap<>();
+
+  /** Returns {@code view} with the flags that the map should have. Call it about every second. */
+  public ClusterView markSlowNodes(ClusterView view, long nowMillis) {
+    histories.keySet().removeIf(nodeId -> view.findNode(nodeId) == null);
+    List<NodeInfo> changedNodes = new ArrayList<>();
+    if (view.isComplete()) {
+      view.getNodes(node -> node.isAvailable() && node.report().speed() != null).stream()
+          .collect(
+              Collectors.groupingBy(
+                  node -> new Kind(node.info().role(), node.report().groups() != null)))
+          .values()
+          .forEach(nodes -> changedNodes.addAll(listChangedNodes(view, nodes, nowMillis)));
+    }
+    return changedNodes.isEmpty() ? view : view.withNodes(changedNodes);
+  }
+
+  private List<NodeInfo> listChangedNodes(
+      ClusterView view, List<ObservedNode> nodes, long nowMillis) {
+    SpeedComparison comparison = new SpeedComparison(view, nodes);
+    List<NodeInfo> changedNodes = new ArrayList<>();
+    List<ObservedNode> candidates = new ArrayList<>();
+    int slowCount = 0;
+    for (ObservedNode node : nodes) {
+      History history = histories.computeIfAbsent(node.getId(), _ -> new History(nowMillis));
+      history.excess = comparison.computeExcess(node);
+      boolean isSlow = node.info().slow();
+      if (isSlow ? history.excess > MAX_RECOVERED_EXCESS : history.excess < MIN_SLOW_EXCESS) {
+        history.lastStableMillis = nowMillis;
+      }
+      long durationMillis = nowMillis - history.lastStableMillis;
+      if (isSlow && durationMillis >= history.recoveryMillis) {
+        history.backoffEndMillis = nowMillis + BACKOFF_RESET_MILLIS;
+        changedNodes.add(setSlow(node, false, comparison, nowMillis));
+      } else if (isSlow) {
+        slowCount++;
+      } else if (durationMillis >= MIN_SLOW_MILLIS) {
+        candidates.add(node);
+      }
+    }
+    candidates.sort(Comparator.comparingDouble(node -> -getHistory(node).excess));
+    int maxSlowCount = Math.max(1, nodes.size() / NODES_PER_SLOW_NODE);
+    for (ObservedNode node : candidates) {
+      if (slowCount++ < maxSlowCount) {
+        History history = getHistory(node);
+        history.recoveryMillis =
+            nowMillis < history.backoffEndMillis
+                ? Math.min(RECOVERY_BACKOFF_FACTOR * history.recoveryMillis, MAX_RECOVERY_MILLIS)
+                : MIN_RECOVERY_MILLIS;
+        changedNodes.add(setSlow(node, true, comparison, nowMillis));
+      }
+    }
+    return changedNodes;
+  }
+
+  private NodeInfo setSlow(
+      ObservedNode node, boolean slow, SpeedComparison comparison, long nowMillis) {
+    getHistory(node).lastStableMillis = nowMillis;
+    LOG.info(
+        "Node name={} has slow={}: {}", node.info().name(), slow, comparison.describeNode(node));
+    return node.info().withSlow(slow);
+  }
+
+  private History getHistory(ObservedNode node) {
+    return requireNonNull(histories.get(node.getId()));
+  }
+}
