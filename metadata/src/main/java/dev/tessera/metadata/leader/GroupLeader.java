@@ -8,6 +8,7 @@ import dev.tessera.metadata.balance.PlannedMove;
 import dev.tessera.metadata.leader.epoch.EpochSupervisor;
 import dev.tessera.metadata.leader.epoch.HandoverBackoff;
 import dev.tessera.metadata.leader.epoch.ReplicaReconciler;
+import dev.tessera.metadata.leader.event.EventDelivery;
 import dev.tessera.metadata.leader.expiry.CallExpiry;
 import dev.tessera.metadata.leader.expiry.ExpiryRules;
 import dev.tessera.metadata.leader.expiry.UploadExpiry;
@@ -71,6 +72,7 @@ public final class GroupLeader {
   private final LoadMeter load;
   private final RangeBalancer balancer;
   private final TenantMaintenance tenants;
+  private final EventDelivery eventDelivery;
   private @Nullable WritePipeline pipeline;
 
   public GroupLeader(
@@ -84,6 +86,7 @@ public final class GroupLeader {
     this.mover = new RangeMover(term, epochs, recentWrites);
     this.replicas = new ReplicaReconciler(term, epochs, handovers);
     this.load = new LoadMeter(term.getNode().metrics(), term.getMillis());
+    this.eventDelivery = new EventDelivery(term);
     this.balancer = new RangeBalancer(term, mover, load);
     this.tenants = new TenantMaintenance(term, mover, epochs, this::writeMutations);
   }
@@ -104,6 +107,7 @@ public final class GroupLeader {
     new GarbageDrain(term).start();
     new ReferenceMaintenance(term).start();
     tenants.start();
+    eventDelivery.start();
     term.repeatTask(
         Math.min(FIRST_EXPIRY_DELAY_MILLIS, UPLOAD_EXPIRY_PERIOD_MILLIS),
         UPLOAD_EXPIRY_PERIOD_MILLIS,
@@ -122,11 +126,14 @@ public final class GroupLeader {
   }
 
   public List<TaskStatus> describeTasks() {
-    return List.of(versionExpiry.getStatus());
+    return Stream.concat(
+            Stream.of(versionExpiry.getStatus()), eventDelivery.describeTasks().stream())
+        .toList();
   }
 
   public void stop() {
     term.endTerm();
+    eventDelivery.stop();
     stopPipeline();
     while (!queue.isEmpty()) {
       WriteQueue.failWrites(
@@ -332,6 +339,7 @@ public final class GroupLeader {
     public void onBatchFinished(List<WriteRequest> requests, @Nullable ApplyResult result) {
       load.recordWrites(requests, term.getMillis());
       tenants.onBatchFinished(requests);
+      eventDelivery.deliverEvents();
     }
 
     @Override

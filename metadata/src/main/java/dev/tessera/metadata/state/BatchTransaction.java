@@ -165,9 +165,21 @@ final class BatchTransaction {
           after == null ? requireNonNull(change.before()) : after,
           after == null);
     } else if (isOverwritten && mutation.isUnconditionalOverwrite()) {
-      WriteRequest.Arrival arrival = origin == null ? null : origin.arrival();
-      events.addOverwrittenWrite(settings, mutation, arrival == null ? 0 : arrival.laterVersion());
+      events.addOverwrittenWrite(settings, mutation, getLaterVersion());
     }
+  }
+
+  /** Only then do this group's versions order an overwritten write among the events of its key. */
+  private boolean hasOwnedSinceArrival(ObjectKey key) {
+    return record.ranges().stream()
+        .anyMatch(
+            owned -> owned.range().contains(key) && owned.arrivalVersion() < getLaterVersion());
+  }
+
+  /** See {@link WriteRequest.Arrival#laterVersion}. */
+  private long getLaterVersion() {
+    WriteRequest.Arrival arrival = origin == null ? null : origin.arrival();
+    return arrival == null ? 0 : arrival.laterVersion();
   }
 
   /**
@@ -243,6 +255,9 @@ final class BatchTransaction {
       case Mutation _ when fence.closed() -> MutationResult.of(MutationStatus.BUCKET_CLOSED);
       case Mutation.CheckAttempt _ -> MutationResult.OK;
       case Mutation _ when isOverwritten && fence.isVersioned() ->
+          MutationResult.of(MutationStatus.OVERTAKEN);
+      case Mutation _
+          when isOverwritten && settings.notifications() != null && !hasOwnedSinceArrival(key) ->
           MutationResult.of(MutationStatus.OVERTAKEN);
       case Mutation.PutObject put when isOverwritten -> {
         blobChanges.addGarbage(put.object().content().blobs());

@@ -48,14 +48,49 @@ public record NodeContext(
     RandomGenerator random,
     MeterRegistry metrics,
     IntSupplier stolenCpuPercent,
-    BodyStore bodyStore) {
+    BodyStore bodyStore,
+    WebhookClient webhooks) {
   public NodeContext {
     rpc = FailFastClient.wrapClient(scheduler, rpc);
   }
 
+  /** Creates a context without webhooks. */
+  public NodeContext(
+      NodeRef self,
+      Scheduler scheduler,
+      RpcClient rpc,
+      Executor readExecutor,
+      Executor listExecutor,
+      Executor scanExecutor,
+      ObjectRowCache rowCache,
+      ReadLimits readLimits,
+      Supplier<ClusterMap> clusterMap,
+      InstantSource wallClock,
+      RandomGenerator random,
+      MeterRegistry metrics,
+      IntSupplier stolenCpuPercent,
+      BodyStore bodyStore) {
+    this(
+        self,
+        scheduler,
+        rpc,
+        readExecutor,
+        listExecutor,
+        scanExecutor,
+        rowCache,
+        readLimits,
+        clusterMap,
+        wallClock,
+        random,
+        metrics,
+        stolenCpuPercent,
+        bodyStore,
+        WebhookClient.NONE);
+  }
+
   /**
-   * Creates a context whose listings and scans run on {@code readExecutor}, without stolen time and
-   * blobs.
+   * Creates a context whose listings and scans run on {@code readExecutor}, without stolen time,
+   * blobs and webhooks.
    */
   public NodeContext(
       NodeRef self,
@@ -82,7 +117,8 @@ public record NodeContext(
         random,
         metrics,
         () -> 0,
-        BodyStore.NONE);
+        BodyStore.NONE,
+        WebhookClient.NONE);
   }
 
   /**
