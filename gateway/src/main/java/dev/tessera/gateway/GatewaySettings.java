@@ -1,6 +1,7 @@
 package dev.tessera.gateway;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.tessera.gateway.encryption.EncryptionSettings;
 import dev.tessera.gateway.operation.Dispatcher;
 import dev.tessera.s3.server.ServerSettings;
 import java.lang.management.ManagementFactory;
@@ -48,7 +49,18 @@ public record GatewaySettings(
   /** Also accepts {@code <bucket>.<domain>} as the host. */
   public GatewaySettings withDomain(String domain) {
     return new GatewaySettings(
-        server, new Dispatcher.Settings(operations.region(), domain), accessLog);
+        server,
+        new Dispatcher.Settings(
+            operations.region(), domain, operations.callRenewalMillis(), operations.encryption()),
+        accessLog);
+  }
+
+  public GatewaySettings withEncryption(EncryptionSettings encryption) {
+    return new GatewaySettings(
+        server,
+        new Dispatcher.Settings(
+            operations.region(), operations.domain(), operations.callRenewalMillis(), encryption),
+        accessLog);
   }
 
   /** Serves HTTPS from PEM files, which are reloaded when they change. */

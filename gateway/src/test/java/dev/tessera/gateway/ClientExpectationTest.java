@@ -76,7 +76,6 @@ class ClientExpectationTest extends GatewayFixture {
   @ParameterizedTest
   @CsvSource({
     "tagging, 404, NoSuchTagSet",
-    "encryption, 404, ServerSideEncryptionConfigurationNotFoundError",
     "replication, 404, ReplicationConfigurationNotFoundError",
     "website, 404, NoSuchWebsiteConfiguration",
     "policyStatus, 200, <IsPublic>false<",

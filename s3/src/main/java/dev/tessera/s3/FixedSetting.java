@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 public enum FixedSetting {
   ACCELERATE("accelerate"),
   ACL("acl"),
-  ENCRYPTION("encryption"),
   LOGGING("logging"),
   NOTIFICATION("notification"),
   OWNERSHIP_CONTROLS("ownershipControls"),

@@ -27,6 +27,7 @@ public enum S3Error {
   INVALID_BUCKET_NAME("InvalidBucketName", 400),
   INVALID_BUCKET_STATE("InvalidBucketState", 409),
   INVALID_DIGEST("InvalidDigest", 400),
+  INVALID_ENCRYPTION_ALGORITHM("InvalidEncryptionAlgorithmError", 400),
   INVALID_PART("InvalidPart", 400),
   INVALID_PART_NUMBER("InvalidPartNumber", 416),
   INVALID_PART_ORDER("InvalidPartOrder", 400),

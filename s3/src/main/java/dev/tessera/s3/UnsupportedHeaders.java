@@ -19,6 +19,19 @@ public final class UnsupportedHeaders {
           "x-amz-source-expected-bucket-owner",
           "x-amz-website-redirect-location");
 
+  /** The exceptions to {@link #REJECTED_PREFIXES}, which the gateway validates itself. */
+  private static final Set<String> ENCRYPTION_HEADERS =
+      Set.of(
+          "x-amz-server-side-encryption",
+          "x-amz-server-side-encryption-aws-kms-key-id",
+          "x-amz-server-side-encryption-bucket-key-enabled",
+          "x-amz-server-side-encryption-customer-algorithm",
+          "x-amz-server-side-encryption-customer-key",
+          "x-amz-server-side-encryption-customer-key-md5",
+          "x-amz-copy-source-server-side-encryption-customer-algorithm",
+          "x-amz-copy-source-server-side-encryption-customer-key",
+          "x-amz-copy-source-server-side-encryption-customer-key-md5");
+
   /** Headers that are accepted only with a value that describes what the server does anyway. */
   private static final Map<String, Set<String>> ACCEPTED_VALUES =
       Map.of(
@@ -46,7 +59,11 @@ public final class UnsupportedHeaders {
 
   /** Headers that a form upload honors only as fields, which its policy covers. */
   private static final List<String> FORM_FIELD_PREFIXES =
-      List.of("content-md5", AmzHeaders.CHECKSUM_PREFIX, "x-amz-object-lock-");
+      List.of(
+          "content-md5",
+          AmzHeaders.CHECKSUM_PREFIX,
+          "x-amz-object-lock-",
+          "x-amz-server-side-encryption");
 
   /** Each promises at most the durability and availability of STANDARD, which all objects get. */
   private static final Set<String> STORAGE_CLASSES =
@@ -82,7 +99,9 @@ public final class UnsupportedHeaders {
     }
   }
 
-  /** Throws if the HTTP request of a form upload has a digest or a lock in its headers. */
+  /**
+   * Throws if the HTTP request of a form upload has a digest, a lock or encryption in its headers.
+   */
   public static void checkFormHeaders(S3Request request) {
     for (int index = 0; index < request.headers().size(); index++) {
       String name = request.headers().getName(index).toString();
@@ -102,7 +121,7 @@ public final class UnsupportedHeaders {
       throw createUnsupported(name);
     }
     for (String prefix : REJECTED_PREFIXES) {
-      if (name.startsWith(prefix)) {
+      if (name.startsWith(prefix) && !ENCRYPTION_HEADERS.contains(name)) {
         throw createUnsupported(name);
       }
     }

@@ -1,10 +1,12 @@
 package dev.tessera.gateway.operation;
 
 import dev.tessera.gateway.admission.Admission;
+import dev.tessera.gateway.encryption.EncryptionSettings;
 import dev.tessera.gateway.operation.attribute.Tagging;
 import dev.tessera.gateway.operation.bucket.BucketOperations;
 import dev.tessera.gateway.operation.bucket.BucketSettingsOperations;
 import dev.tessera.gateway.operation.bucket.Cors;
+import dev.tessera.gateway.operation.bucket.DefaultEncryption;
 import dev.tessera.gateway.operation.bucket.FixedSettings;
 import dev.tessera.gateway.operation.bucket.PolicyOperations;
 import dev.tessera.gateway.operation.listing.ListObjectsOperation;
@@ -23,6 +25,7 @@ import dev.tessera.gateway.operation.request.Authorizer;
 import dev.tessera.gateway.operation.request.BucketChanges;
 import dev.tessera.gateway.operation.request.BucketResolver;
 import dev.tessera.gateway.operation.request.ChangeAuditor;
+import dev.tessera.gateway.operation.request.DataKeys;
 import dev.tessera.gateway.operation.request.Failures;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.RetryDeduplicator;
@@ -71,6 +74,7 @@ public final class Dispatcher implements RequestHandler {
   private final Copies copies;
   private final Tagging tagging;
   private final Cors cors;
+  private final DefaultEncryption encryption;
   private final PolicyOperations policies;
   private final FormUploads forms;
   private final TokenService tokenService;
@@ -83,9 +87,17 @@ public final class Dispatcher implements RequestHandler {
    * @param domain the host name whose subdomains name buckets, or null
    * @param callRenewalMillis the period in which a running upload renews its SDK call's row
    */
-  public record Settings(String region, @Nullable String domain, long callRenewalMillis) {
+  public record Settings(
+      String region,
+      @Nullable String domain,
+      long callRenewalMillis,
+      EncryptionSettings encryption) {
     public Settings(String region, @Nullable String domain) {
       this(region, domain, RetryDeduplicator.DEFAULT_RENEWAL_MILLIS);
+    }
+
+    public Settings(String region, @Nullable String domain, long callRenewalMillis) {
+      this(region, domain, callRenewalMillis, EncryptionSettings.DEFAULT);
     }
   }
 
@@ -114,7 +126,8 @@ public final class Dispatcher implements RequestHandler {
             new BucketChanges(backends.buckets(), backends.metadata(), resolver, retries),
             transfers,
             admission,
-            new ChangeAuditor(backends.appendAuditEvents()));
+            new ChangeAuditor(backends.appendAuditEvents()),
+            new DataKeys(settings.encryption, backends.metadata()));
 
     authenticator =
         new Authenticator(
@@ -134,6 +147,7 @@ public final class Dispatcher implements RequestHandler {
     uploads = new MultipartUploads(store);
     copies = new Copies(store, uploads);
     tagging = new Tagging(store);
+    encryption = new DefaultEncryption(store);
     cors = new Cors(store, backends.buckets());
     policies = new PolicyOperations(store, backends.buckets());
     forms = new FormUploads(store, authenticator);
@@ -253,10 +267,11 @@ public final class Dispatcher implements RequestHandler {
     store.admission().deferRequest(request, deferred);
   }
 
-  private static Operation routeRequest(Request request) {
+  private Operation routeRequest(Request request) {
     Operation operation = Router.selectOperation(request.head);
     request.operation = operation;
     UnsupportedHeaders.checkRequest(request.head, operation);
+    store.keys().acceptHeaders(request, request.head, operation);
     return operation;
   }
 
@@ -311,6 +326,9 @@ public final class Dispatcher implements RequestHandler {
       case PUT_TENANT_QUOTA -> tenants.putQuota(request);
       case DELETE_TENANT_QUOTA -> tenants.deleteQuota(request);
       case GET_TENANT_USAGE -> tenants.getUsage(request);
+      case GET_BUCKET_ENCRYPTION -> encryption.getConfiguration(request);
+      case PUT_BUCKET_ENCRYPTION -> encryption.putConfiguration(request);
+      case DELETE_BUCKET_ENCRYPTION -> encryption.deleteConfiguration(request);
       case GET_BUCKET_CORS -> cors.getConfiguration(request);
       case PUT_BUCKET_CORS -> cors.putConfiguration(request);
       case DELETE_BUCKET_CORS -> cors.deleteConfiguration(request);

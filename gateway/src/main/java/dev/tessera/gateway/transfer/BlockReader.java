@@ -44,6 +44,7 @@ final class BlockReader implements ByteSource.Listener {
   private final TransferResources resources;
   private final ByteSource source;
   private final int maxShortBlockCount;
+  private final int maxBlockBytes;
   private final Upload upload;
   private final ReadDelay readDelay;
   private final List<ByteBuf> chunks = new ArrayList<>(1);
@@ -69,12 +70,16 @@ final class BlockReader implements ByteSource.Listener {
    * @param maxShortBlockCount a block ends early only if it has this fraction of the source
    */
   BlockReader(
-      TransferResources resources, ByteSource source, int maxShortBlockCount, Upload upload) {
+      TransferResources resources,
+      ByteSource source,
+      int maxShortBlockCount,
+      int maxBlockBytes,
+      Upload upload) {
     this.resources = resources;
     this.source = source;
     this.maxShortBlockCount = maxShortBlockCount;
+    this.maxBlockBytes = maxBlockBytes;
     this.upload = upload;
-
     readDelay = new ReadDelay(resources.getMillis());
   }
 
@@ -144,8 +149,7 @@ final class BlockReader implements ByteSource.Listener {
   }
 
   private long getMinBlockBytes() {
-    return Math.min(
-        Math.max(source.getLength(), readBytes) / maxShortBlockCount, BlobRef.MAX_LENGTH);
+    return Math.min(Math.max(source.getLength(), readBytes) / maxShortBlockCount, maxBlockBytes);
   }
 
   private void setFastBytes(long byteCount) {
@@ -156,7 +160,7 @@ final class BlockReader implements ByteSource.Listener {
   }
 
   private int limitChunkBytes(int byteCount) {
-    int limit = Math.min(byteCount, BlobRef.MAX_LENGTH - blockBytes);
+    int limit = Math.min(byteCount, maxBlockBytes - blockBytes);
     return source.getLength() == ByteSource.UNKNOWN_LENGTH
         ? limit
         : Math.clamp(source.getLength() - readBytes, 1, limit);
@@ -232,7 +236,7 @@ final class BlockReader implements ByteSource.Listener {
   private void finishRead(@Nullable Throwable failure) {
     if (failure != null) {
       upload.fail(failure);
-    } else if (!upload.isDone() && (source.isFinished() || blockBytes == BlobRef.MAX_LENGTH)) {
+    } else if (!upload.isDone() && (source.isFinished() || blockBytes == maxBlockBytes)) {
       finished = source.isFinished();
       emitBlock();
     }

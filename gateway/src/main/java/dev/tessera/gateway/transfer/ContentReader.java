@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.blob.BlobClient;
 import dev.tessera.gateway.blob.BlobReadListener;
+import dev.tessera.gateway.encryption.DataKey;
+import dev.tessera.gateway.encryption.Segments;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.object.Content;
 import dev.tessera.s3.ByteRange;
@@ -15,10 +17,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a range of an object in order, one slice of one blob at a time. */
+/** Reads and decrypts a range of an object in order, one slice of one blob at a time. */
 public final class ContentReader implements ByteSource {
   private final BlobClient blobs;
   private final Content content;
+  private final boolean isEncrypted;
+  private final @Nullable SliceDecrypter decrypter;
   private final long length;
   private long remainingBytes;
 
@@ -27,10 +31,15 @@ public final class ContentReader implements ByteSource {
 
   private long offsetInBlob;
 
-  /** Bytes of {@code blob}, or inline bytes if it is null. */
-  record Slice(@Nullable BlobRef blob, int offset, int length) {}
+  /** Bytes of one blob, or inline bytes if {@code blobIndex} is -1. */
+  record Slice(int blobIndex, int offset, int length) {}
 
-  public ContentReader(BlobClient blobs, Content content, ByteRange range) {
+  /** {@code key} is the data key of {@code content}, or null if that is plaintext. */
+  public ContentReader(BlobClient blobs, Content content, @Nullable DataKey key, ByteRange range) {
+    if ((key == null) != (content.encryption() == null)) {
+      throw new IllegalArgumentException("Exactly encrypted content needs a key");
+    }
+    isEncrypted = key != null;
     this.blobs = blobs;
     this.length = range.length();
     this.remainingBytes = range.length();
@@ -38,20 +47,25 @@ public final class ContentReader implements ByteSource {
     List<BlobRef> all = content.blobs();
     int start = 0;
     long offset = range.offset();
-    while (start < all.size() && offset - content.inlineBytes().length >= all.get(start).length()) {
-      offset -= all.get(start++).length();
+    int inlineLength = toPlaintextLength(content.inlineBytes().length);
+    while (start < all.size()
+        && offset - inlineLength >= toPlaintextLength(all.get(start).length())) {
+      offset -= toPlaintextLength(all.get(start++).length());
     }
     int end = start;
     for (long bytes = offset + length; bytes > 0 && end < all.size(); end++) {
-      bytes -= all.get(end).length();
+      bytes -= toPlaintextLength(all.get(end).length());
     }
+    this.decrypter = key == null ? null : new SliceDecrypter(key, content, start, end);
     this.content = new Content(content.inlineBytes(), new ArrayList<>(all.subList(start, end)));
     this.offsetInBlob = offset;
   }
 
   /** Returns the size on the heap of the blob references that this reader holds. */
   int estimateBytes() {
-    return Math.toIntExact(BlobRef.HEAP_BYTES * content.blobs().size());
+    return Math.toIntExact(
+        (BlobRef.HEAP_BYTES + (isEncrypted ? SliceDecrypter.HEAP_BYTES : 0))
+            * content.blobs().size());
   }
 
   @Override
@@ -66,7 +80,7 @@ public final class ContentReader implements ByteSource {
 
   @Override
   public CompletableFuture<ByteBuf> read(int maxBytes) {
-    return readSlice(takeNextSlice(maxBytes));
+    return readSlice(takeSlice(maxBytes, /* mayShorten= */ false));
   }
 
   /** Keeps the unread blobs readable until the returned action runs. */
@@ -75,24 +89,30 @@ public final class ContentReader implements ByteSource {
     int start = Math.max(0, blobIndex);
     int end = start;
     for (long bytes = offsetInBlob + remainingBytes; bytes > 0 && end < all.size(); end++) {
-      bytes -= all.get(end).length();
+      bytes -= toPlaintextLength(all.get(end).length());
     }
     return blobs.retainBlobs(all.subList(start, end));
   }
 
+  /** The slice may be shorter than its blob allows, so that no stored byte is read twice. */
   Slice takeNextSlice(int maxBytes) {
+    return takeSlice(maxBytes, isEncrypted);
+  }
+
+  private Slice takeSlice(int maxBytes, boolean mayShorten) {
     while (remainingBytes > 0 && offsetInBlob >= getBlobLength()) {
       offsetInBlob -= getBlobLength();
       blobIndex++;
     }
     if (remainingBytes == 0) {
-      return new Slice(null, 0, 0);
+      return new Slice(-1, 0, 0);
     }
+    int availableBytes = (int) Math.min(remainingBytes, getBlobLength() - offsetInBlob);
     int sliceLength =
-        (int) Math.min(Math.min(maxBytes, remainingBytes), getBlobLength() - offsetInBlob);
-    Slice slice =
-        new Slice(
-            blobIndex < 0 ? null : content.blobs().get(blobIndex), (int) offsetInBlob, sliceLength);
+        mayShorten && maxBytes < availableBytes
+            ? SliceDecrypter.alignLength((int) offsetInBlob, maxBytes)
+            : Math.min(maxBytes, availableBytes);
+    Slice slice = new Slice(blobIndex, (int) offsetInBlob, sliceLength);
     offsetInBlob += sliceLength;
     remainingBytes -= sliceLength;
     return slice;
@@ -109,22 +129,71 @@ public final class ContentReader implements ByteSource {
   }
 
   CompletableFuture<ByteBuf> readSlice(Slice slice) {
-    return slice.blob == null
-        ? completedFuture(Unpooled.wrappedBuffer(content.inlineBytes(), slice.offset, slice.length))
-        : blobs.readBlob(slice.blob, slice.offset, slice.length);
+    SliceDecrypter current = decrypter;
+    return current == null || slice.length == 0
+        ? readStoredBytes(slice)
+        : readStoredBytes(selectSegments(slice))
+            .thenApply(data -> current.decryptSlice(slice, data));
   }
 
   /** Like {@link #readSlice}, without a future. */
   void startRead(Slice slice, BlobReadListener listener) {
-    if (slice.blob == null) {
+    if (decrypter == null || slice.length == 0) {
+      startStoredRead(slice, listener);
+    } else {
+      startStoredRead(selectSegments(slice), new DecryptingListener(decrypter, slice, listener));
+    }
+  }
+
+  private record DecryptingListener(
+      SliceDecrypter decrypter, Slice slice, BlobReadListener listener)
+      implements BlobReadListener {
+    @Override
+    public void onBlobRead(ByteBuf segments) {
+      ByteBuf plaintext;
+      try {
+        plaintext = decrypter.decryptSlice(slice, segments);
+      } catch (RuntimeException failure) {
+        listener.onBlobReadFailed(failure);
+        return;
+      }
+      listener.onBlobRead(plaintext);
+    }
+
+    @Override
+    public void onBlobReadFailed(RuntimeException failure) {
+      listener.onBlobReadFailed(failure);
+    }
+  }
+
+  private Slice selectSegments(Slice slice) {
+    return SliceDecrypter.selectSegments(slice, getStoredLength(slice.blobIndex));
+  }
+
+  private CompletableFuture<ByteBuf> readStoredBytes(Slice slice) {
+    return slice.blobIndex < 0
+        ? completedFuture(Unpooled.wrappedBuffer(content.inlineBytes(), slice.offset, slice.length))
+        : blobs.readBlob(content.blobs().get(slice.blobIndex), slice.offset, slice.length);
+  }
+
+  private void startStoredRead(Slice slice, BlobReadListener listener) {
+    if (slice.blobIndex < 0) {
       listener.onBlobRead(
           Unpooled.wrappedBuffer(content.inlineBytes(), slice.offset, slice.length));
     } else {
-      blobs.startRead(slice.blob, slice.offset, slice.length, listener);
+      blobs.startRead(content.blobs().get(slice.blobIndex), slice.offset, slice.length, listener);
     }
   }
 
   private int getBlobLength() {
-    return blobIndex < 0 ? content.inlineBytes().length : content.blobs().get(blobIndex).length();
+    return toPlaintextLength(getStoredLength(blobIndex));
+  }
+
+  private int getStoredLength(int index) {
+    return index < 0 ? content.inlineBytes().length : content.blobs().get(index).length();
+  }
+
+  private int toPlaintextLength(int storedLength) {
+    return isEncrypted ? Segments.computePlaintextLength(storedLength) : storedLength;
   }
 }

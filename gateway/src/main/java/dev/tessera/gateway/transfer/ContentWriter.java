@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.gateway.blob.BlobWriteListener;
+import dev.tessera.gateway.encryption.DataKey;
+import dev.tessera.gateway.encryption.Segments;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.object.Content;
@@ -24,8 +26,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores each block of a source as a blob. Reading, hashing and writing overlap for successive
- * blocks. The last block is stored only after every digest has been verified.
+ * Stores each block of a source as a blob. Reading, hashing with any encryption, and writing
+ * overlap for successive blocks. The last block is stored only after every digest has been
+ * verified.
  */
 public final class ContentWriter implements BlockReader.Upload {
   /** The limit of one PUT, copy or part. */
@@ -67,6 +70,7 @@ public final class ContentWriter implements BlockReader.Upload {
   private final ByteSource source;
   private final PayloadDigests digests;
   private final Limits limits;
+  private final @Nullable DataKey key;
   private final Listener listener;
   private final BlockReader reader;
   private final UploadPriority priority;
@@ -108,19 +112,28 @@ public final class ContentWriter implements BlockReader.Upload {
     }
   }
 
+  /** {@code key} must be new, because offsets are its nonces. It is null for plaintext. */
   public ContentWriter(
       TransferResources resources,
       ByteSource source,
       PayloadDigests digests,
       Limits limits,
+      @Nullable DataKey key,
       Listener listener) {
     this.resources = resources;
     this.source = source;
     this.digests = digests;
     this.limits = limits;
+    this.key = key;
     this.listener = listener;
     priority = new UploadPriority(source);
-    reader = new BlockReader(resources, source, limits.maxShortBlockCount, this);
+    reader =
+        new BlockReader(
+            resources,
+            source,
+            limits.maxShortBlockCount,
+            key == null ? BlobRef.MAX_LENGTH : Segments.MAX_BLOB_PLAINTEXT_BYTES,
+            this);
   }
 
   /** Stores the source. Like every callback of this class, it throws nothing. */
@@ -213,6 +226,9 @@ public final class ContentWriter implements BlockReader.Upload {
     /** Null once it is finished, because an upload can have thousands. */
     private BlockReader.@Nullable Block block;
 
+    /** Set between the encryption, which may run on a worker thread, and {@link #storeBytes}. */
+    private @Nullable ByteBuf ciphertext;
+
     private @Nullable BlobRef blob;
 
     BlockWrite(BlockReader.Block block, long endOffset, boolean isLast) {
@@ -233,7 +249,7 @@ public final class ContentWriter implements BlockReader.Upload {
           hashInOrder(data, trailers);
           return;
         }
-        hashBytes(data, trailers);
+        hashAndEncrypt(data, trailers);
       } catch (RuntimeException | Error cause) {
         fail(cause);
       }
@@ -244,7 +260,7 @@ public final class ContentWriter implements BlockReader.Upload {
       CompletableFuture<?> previous = hashing == null ? completedFuture(true) : hashing;
       hashing =
           previous.thenCompose(
-              _ -> resources.runTask(data.readableBytes(), () -> hashBytes(data, trailers)));
+              _ -> resources.runTask(data.readableBytes(), () -> hashAndEncrypt(data, trailers)));
       hashing.whenComplete((_, cause) -> {
         if (cause != null) {
           fail(cause);
@@ -253,16 +269,26 @@ public final class ContentWriter implements BlockReader.Upload {
       });
     }
 
-    private boolean hashBytes(ByteBuf data, Map<String, String> trailers) {
+    private boolean hashAndEncrypt(ByteBuf data, Map<String, String> trailers) {
       digests.addBytes(data);
       if (isLast) {
         verified = digests.verifyDigests(trailers);
       }
+      if (key != null) {
+        ciphertext = key.encryptBlob(data, endOffset - data.readableBytes());
+      }
       return true;
     }
 
-    private void storeBytes(ByteBuf data) {
-      boolean isInline = isLast && writes.size() == 1 && size <= limits.inlineBytes;
+    private void storeBytes(ByteBuf plaintext) {
+      ByteBuf encrypted = ciphertext;
+      ciphertext = null;
+      if (encrypted != null) {
+        plaintext.release();
+      }
+      // A block whose encryption has not run belongs to a failed upload, which stores nothing.
+      ByteBuf data = encrypted != null ? encrypted : plaintext;
+      boolean isInline = isLast && writes.size() == 1 && data.readableBytes() <= limits.inlineBytes;
       try {
         if (isDone || isInline || !data.isReadable()) {
           inlineBytes = isInline ? ByteBufUtil.getBytes(data) : NO_BYTES;

@@ -3,6 +3,7 @@ package dev.tessera.gateway.transfer;
 import static dev.tessera.gateway.transfer.TransferBudgets.MAX_UNRESERVED_BYTES;
 
 import dev.tessera.gateway.blob.BlobReadListener;
+import dev.tessera.gateway.encryption.DataKey;
 import dev.tessera.gateway.transfer.ContentReader.Slice;
 import dev.tessera.gateway.transfer.MemoryBudget.Reservation;
 import dev.tessera.protocol.object.Content;
@@ -125,15 +126,17 @@ public final class Download implements ResponseStream {
   /**
    * Reads the first bytes of {@code range}. Throws if no memory is free for its references.
    *
+   * @param key the data key of {@code content}, or null
    * @param isOpenEnded whether the client has requested a range without an end
    */
   public static void start(
       TransferResources resources,
       Content content,
+      @Nullable DataKey key,
       ByteRange range,
       boolean isOpenEnded,
       Listener listener) {
-    ContentReader reader = new ContentReader(resources.blobs(), content, range);
+    ContentReader reader = new ContentReader(resources.blobs(), content, key, range);
     Slice first = reader.takeNextSlice(MAX_UNRESERVED_BYTES);
     if (reader.isFinished()) {
       reader.startRead(first, listener);

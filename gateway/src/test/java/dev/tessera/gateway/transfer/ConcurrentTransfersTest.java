@@ -203,7 +203,7 @@ class ConcurrentTransfersTest {
         range ->
             new Download(
                 createResources(),
-                new ContentReader(storage, content, range),
+                new ContentReader(storage, content, null, range),
                 (_, read) -> read.get());
     ByteRange whole = new ByteRange(0, 1L << 40);
     List<Download> downloads = Stream.generate(() -> open.apply(whole)).limit(3).toList();
@@ -243,7 +243,7 @@ class ConcurrentTransfersTest {
           }
         };
     new ContentWriter(
-            createResources(), source, PayloadDigests.createUnchecked(null), limits, listener)
+            createResources(), source, PayloadDigests.createUnchecked(null), limits, null, listener)
         .start();
     return result;
   }
@@ -253,7 +253,7 @@ class ConcurrentTransfersTest {
   }
 
   private ContentReader createReader(Content content, int offset, int length) {
-    return new ContentReader(storage, content, new ByteRange(offset, length));
+    return new ContentReader(storage, content, null, new ByteRange(offset, length));
   }
 
   /** The result is whether the client has received the expected bytes. */

@@ -95,6 +95,11 @@ public record ObjectRecord(
         summary, newContent, headers, tags, checksum, multipart, version, lock, replacedMillis);
   }
 
+  public ObjectRecord withChecksum(@Nullable ObjectChecksum newChecksum) {
+    return new ObjectRecord(
+        summary, content, headers, tags, newChecksum, multipart, version, lock, replacedMillis);
+  }
+
   public ObjectRecord withTags(List<Attribute> newTags) {
     return new ObjectRecord(
         summary, content, headers, newTags, checksum, multipart, version, lock, replacedMillis);

@@ -73,6 +73,11 @@ public final class S3Response {
         return this;
       }
     }
+    return addHeader(name, value);
+  }
+
+  /** Like {@link #setHeader}, but keeps the earlier values of {@code name}. */
+  public S3Response addHeader(CharSequence name, CharSequence value) {
     headers.add(name);
     headers.add(value);
     return this;

@@ -100,7 +100,7 @@ public final class Cors {
     CorsConfiguration configuration = findConfiguration(registry.getCachedBucket(head.bucket()));
     if (configuration != null) {
       // Also without Origin, or a browser would reuse this response for a cross-origin request.
-      response.setHeader(
+      response.addHeader(
           HttpHeaderNames.VARY,
           "Origin, Access-Control-Request-Headers, Access-Control-Request-Method");
       if (head.headers().contains(HttpHeaderNames.ORIGIN)) {

@@ -68,7 +68,6 @@ public record FixedSettings(Store store, BucketOperations buckets) {
               .closeElement("Rule");
       case REQUEST_PAYMENT ->
           new XmlWriter("RequestPaymentConfiguration").writeElement("Payer", "BucketOwner");
-      case ENCRYPTION -> throw createAbsence(setting, S3Error.ENCRYPTION_CONFIGURATION_NOT_FOUND);
       case REPLICATION -> throw createAbsence(setting, S3Error.REPLICATION_CONFIGURATION_NOT_FOUND);
       case TAGGING -> throw createAbsence(setting, S3Error.NO_SUCH_TAG_SET);
       case WEBSITE -> throw createAbsence(setting, S3Error.NO_SUCH_WEBSITE_CONFIGURATION);

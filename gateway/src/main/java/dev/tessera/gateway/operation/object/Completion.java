@@ -2,9 +2,11 @@ package dev.tessera.gateway.operation.object;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.gateway.encryption.EncryptionHeaders;
 import dev.tessera.gateway.operation.attribute.Checksums;
 import dev.tessera.protocol.metadata.Upload;
 import dev.tessera.protocol.object.Content;
+import dev.tessera.protocol.object.Encryption;
 import dev.tessera.protocol.object.ObjectChecksum;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectRecord.Multipart;
@@ -12,6 +14,7 @@ import dev.tessera.protocol.object.ObjectRecord.Part;
 import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
+import dev.tessera.protocol.object.WrappedKey;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.Decimals;
 import dev.tessera.s3.Digests;
@@ -75,9 +78,13 @@ record Completion(List<ListedPart> listedParts) {
     return HexFormat.of().formatHex(md5.digest()) + "-" + listedParts.size();
   }
 
-  /** Checks the list against the uploaded parts and the headers of {@code head}. */
-  ObjectRecord assembleObject(Upload upload, S3Request head, long lastModifiedMillis) {
-    List<PartRecord> parts = selectParts(upload);
+  /**
+   * Checks the list against the uploaded parts and the headers of {@code head}. The checksum of the
+   * whole result is plaintext.
+   */
+  ObjectRecord assembleObject(
+      Upload upload, S3Request head, EncryptionHeaders encryption, long lastModifiedMillis) {
+    List<PartRecord> parts = selectParts(upload, encryption);
     long size = parts.stream().mapToLong(part -> part.summary().size()).sum();
     if (size > MAX_OBJECT_BYTES) {
       throw S3Error.ENTITY_TOO_LARGE.withMessage(
@@ -88,10 +95,10 @@ record Completion(List<ListedPart> listedParts) {
     UploadRecord record = upload.record();
     return new ObjectRecord(
         new ObjectSummary(size, lastModifiedMillis, computeEtag()),
-        new Content(new byte[0], parts.stream().flatMap(part -> part.blobs().stream()).toList()),
+        joinContent(record.key(), parts),
         record.headers(),
         record.tags(),
-        computeChecksum(record, parts, head),
+        computeChecksum(record, parts, head, encryption),
         new Multipart(
             record.uploadId(),
             parts.stream()
@@ -99,6 +106,26 @@ record Completion(List<ListedPart> listedParts) {
                 .toList()),
         null,
         record.lock());
+  }
+
+  private static Content joinContent(@Nullable WrappedKey key, List<PartRecord> parts) {
+    return new Content(
+        new byte[0],
+        parts.stream().flatMap(part -> part.blobs().stream()).toList(),
+        key == null
+            ? null
+            : new Encryption(
+                key,
+                parts.stream()
+                    .map(part ->
+                        new Encryption.Part(requireNonNull(part.salt()), part.blobs().size()))
+                    .toList()));
+  }
+
+  /** Returns whether the request lists or declares a checksum. */
+  boolean hasChecksums(S3Request head) {
+    return DeclaredChecksum.findChecksum(head) != null
+        || listedParts.stream().anyMatch(part -> !part.checksums.isEmpty());
   }
 
   /** Returns the listed ones of {@code parts}, and fails as soon as no object can hold them. */
@@ -117,7 +144,7 @@ record Completion(List<ListedPart> listedParts) {
     }
   }
 
-  private List<PartRecord> selectParts(Upload upload) {
+  private List<PartRecord> selectParts(Upload upload, EncryptionHeaders encryption) {
     Map<Integer, PartRecord> uploaded =
         upload.parts().stream().collect(Collectors.toMap(PartRecord::number, Function.identity()));
     List<PartRecord> parts = new ArrayList<>();
@@ -125,7 +152,8 @@ record Completion(List<ListedPart> listedParts) {
       PartRecord part = uploaded.get(listed.number);
       if (part == null
           || !part.summary().etag().equals(listed.etag)
-          || !listed.checksums.stream().allMatch(checksum -> checksum.equals(part.checksum()))) {
+          || !listed.checksums.stream()
+              .allMatch(checksum -> checksum.equals(encryption.decryptChecksum(part.checksum())))) {
         throw S3Error.INVALID_PART.withMessage(
             "partNumber=" + listed.number + " is missing, or has another ETag or checksum.");
       }
@@ -145,7 +173,7 @@ record Completion(List<ListedPart> listedParts) {
   }
 
   private static @Nullable ObjectChecksum computeChecksum(
-      UploadRecord upload, List<PartRecord> parts, S3Request head) {
+      UploadRecord upload, List<PartRecord> parts, S3Request head, EncryptionHeaders encryption) {
     DeclaredChecksum declared = DeclaredChecksum.findChecksum(head);
     String declaredType = head.getHeader(AmzHeaders.CHECKSUM_TYPE);
     ChecksumAlgorithm algorithm;
@@ -164,13 +192,14 @@ record Completion(List<ListedPart> listedParts) {
     }
     List<String> values = new ArrayList<>();
     for (PartRecord part : parts) {
-      if (part.checksum() == null
-          || Checksums.getAlgorithm(part.checksum()) != algorithm
+      ObjectChecksum partChecksum = encryption.decryptChecksum(part.checksum());
+      if (partChecksum == null
+          || Checksums.getAlgorithm(partChecksum) != algorithm
           || !algorithm.supportsMultipartType(type)) {
         throw S3Error.INVALID_REQUEST.withMessage(
             "The parts have no checksums from which a " + type + " " + algorithm + " follows.");
       }
-      values.add(part.checksum().value());
+      values.add(partChecksum.value());
     }
     String value =
         type.equals(ChecksumAlgorithm.COMPOSITE)

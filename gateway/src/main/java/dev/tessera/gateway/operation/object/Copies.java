@@ -4,12 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tessera.gateway.blob.BlobMissingException;
+import dev.tessera.gateway.encryption.CustomerKey;
+import dev.tessera.gateway.encryption.DataKey;
+import dev.tessera.gateway.encryption.EncryptionHeaders;
 import dev.tessera.gateway.operation.attribute.Checksums;
 import dev.tessera.gateway.operation.attribute.StoredHeaders;
 import dev.tessera.gateway.operation.attribute.Tagging;
 import dev.tessera.gateway.operation.attribute.WriteConditions;
 import dev.tessera.gateway.operation.request.Authorizer;
 import dev.tessera.gateway.operation.request.ContentRequiredException;
+import dev.tessera.gateway.operation.request.DataKeys;
 import dev.tessera.gateway.operation.request.Failures;
 import dev.tessera.gateway.operation.request.FutureWrites;
 import dev.tessera.gateway.operation.request.LockDocuments;
@@ -28,6 +32,7 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.VersionId;
+import dev.tessera.protocol.object.WrappedKey;
 import dev.tessera.rpc.Futures;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.ByteRange;
@@ -70,14 +75,17 @@ public record Copies(Store store, MultipartUploads uploads) {
         && !replacesHeaders
         && !replacesTags
         && requestedAlgorithm == null
-        && !head.headers().contains("x-amz-storage-class")) {
+        && !head.headers().contains("x-amz-storage-class")
+        && request.encryption.isEmpty()
+        && !selectsMasterKey(request)) {
       throw S3Error.INVALID_REQUEST.withMessage(
-          "A copy of an object to itself must replace its metadata, tags, checksum or storage class.");
+          "A copy of an object to itself must replace its metadata, tags, checksum, storage class or encryption.");
     }
     return withSourceObject(
         request,
         source,
         object -> {
+          inheritEncryption(request, object);
           if (!replacesTags && !object.tags().isEmpty()) {
             request.checkAuthorization(() ->
                 Authorizer.authorizeTagCopy(
@@ -94,7 +102,9 @@ public record Copies(Store store, MultipartUploads uploads) {
                   lock);
           VersionId sourceId = findVersionId(object);
           CompletableFuture<FutureWrites.Commit> written =
-              inPlace && mayKeepContent(object, requestedAlgorithm)
+              inPlace
+                      && mayKeepContent(object, requestedAlgorithm)
+                      && keepsEncryption(request, object)
                   ? target
                       .replaceMetadata(store, request, object)
                       .exceptionallyCompose(failure ->
@@ -102,8 +112,33 @@ public record Copies(Store store, MultipartUploads uploads) {
                               ? copyContent(request, object, target, requestedAlgorithm)
                               : failedFuture(failure))
                   : copyContent(request, object, target, requestedAlgorithm);
-          return written.thenApply(commit -> createCopyResponse(commit, sourceId));
+          return written.thenApply(commit -> createCopyResponse(request, commit, sourceId));
         });
+  }
+
+  /** As on Amazon S3, where it is every bucket's default, a copy does not lose SSE-S3. */
+  private static void inheritEncryption(Request request, ObjectRecord source) {
+    WrappedKey key = source.content().findKey();
+    if (key != null && !key.usesCustomerKey() && request.encryption.customerKey() == null) {
+      request.encryption = new EncryptionHeaders(true, null, null);
+    }
+  }
+
+  private boolean selectsMasterKey(Request request) {
+    return DataKeys.selectsMasterKey(
+        request, store.buckets().findCachedBucket(request.head.bucket()));
+  }
+
+  /**
+   * Returns whether a copy onto {@code source} gets the same type of encryption, and any same key.
+   */
+  private boolean keepsEncryption(Request request, ObjectRecord source) {
+    CustomerKey sourceKey = request.encryption.sourceKey();
+    CustomerKey targetKey = request.encryption.customerKey();
+    if (sourceKey != null || targetKey != null) {
+      return sourceKey != null && targetKey != null && sourceKey.hasSameBytes(targetKey);
+    }
+    return selectsMasterKey(request) == (source.content().encryption() != null);
   }
 
   /** Only the group knows whether versioning was enabled after {@code source} was written. */
@@ -163,7 +198,7 @@ public record Copies(Store store, MultipartUploads uploads) {
                   range,
                   bytes ->
                       uploads.writePart(request, bytes, sourceId, PayloadDigests::createUnchecked))
-              .thenApply(commit -> createPartResponse(commit, sourceId));
+              .thenApply(written -> createPartResponse(request, written, sourceId));
         });
   }
 
@@ -191,6 +226,8 @@ public record Copies(Store store, MultipartUploads uploads) {
                                     "The source of a copy must not be a delete marker.")
                                 : failure))
                     .thenCompose(object -> {
+                      DataKeys.checkObjectKey(
+                          object.content().findKey(), request.encryption.sourceKey());
                       if (!store
                           .objects()
                           .checkModified(
@@ -206,7 +243,14 @@ public record Copies(Store store, MultipartUploads uploads) {
       ObjectRecord object,
       ByteRange range,
       Function<ByteSource, CompletableFuture<T>> write) {
-    ContentReader reader = new ContentReader(store.transfers().blobs(), object.content(), range);
+    WrappedKey storedKey = object.content().findKey();
+    DataKey key =
+        store
+            .keys()
+            .unwrapKey(
+                storedKey, DataKeys.checkObjectKey(storedKey, request.encryption.sourceKey()));
+    ContentReader reader =
+        new ContentReader(store.transfers().blobs(), object.content(), key, range);
     Runnable releaseBlobs = reader.retainBlobs();
     ByteSource bytes =
         range.length() > BlobRef.MAX_LENGTH ? new LongCopySource(store, request, reader) : reader;
@@ -251,20 +295,23 @@ public record Copies(Store store, MultipartUploads uploads) {
   }
 
   private static S3Response createCopyResponse(
-      FutureWrites.Commit commit, @Nullable VersionId sourceId) {
+      Request request, FutureWrites.Commit commit, @Nullable VersionId sourceId) {
     ObjectRecord copy = NewObject.getCommittedObject(commit.mutation(), commit.result());
     ResponseDetails details = selectDetails(commit, copy.summary(), sourceId);
     XmlWriter xml = createResult("CopyObjectResult", details, copy.summary());
+    Checksums.writeValueAndType(xml, request.encryption.decryptChecksum(copy.checksum()));
     return VersionHeaders.setNewVersion(
-        createResponse(Checksums.writeValueAndType(xml, copy.checksum()), details), copy);
+        request.encryption.setHeaders(createResponse(xml, details), copy.content().findKey()),
+        copy);
   }
 
   private static S3Response createPartResponse(
-      FutureWrites.Commit commit, @Nullable VersionId sourceId) {
-    PartRecord part = MultipartUploads.getCommittedPart(commit);
-    ResponseDetails details = selectDetails(commit, part.summary(), sourceId);
+      Request request, MultipartUploads.WrittenPart written, @Nullable VersionId sourceId) {
+    PartRecord part = written.getPart();
+    ResponseDetails details = selectDetails(written.commit(), part.summary(), sourceId);
     XmlWriter xml = createResult("CopyPartResult", details, part.summary());
-    return createResponse(Checksums.writeValue(xml, part.checksum()), details);
+    Checksums.writeValue(xml, request.encryption.decryptChecksum(part.checksum()));
+    return request.encryption.setHeaders(createResponse(xml, details), written.uploadKey());
   }
 
   /** A retry reports what the attempt that has applied would have reported. */

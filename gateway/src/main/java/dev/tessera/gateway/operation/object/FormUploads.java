@@ -2,7 +2,6 @@ package dev.tessera.gateway.operation.object;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tessera.gateway.operation.attribute.Checksums;
 import dev.tessera.gateway.operation.attribute.StoredHeaders;
 import dev.tessera.gateway.operation.attribute.Tagging;
 import dev.tessera.gateway.operation.request.Authenticator;
@@ -11,7 +10,6 @@ import dev.tessera.gateway.operation.request.LockDocuments;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Store;
 import dev.tessera.gateway.operation.request.UploadOperation;
-import dev.tessera.gateway.operation.request.VersionHeaders;
 import dev.tessera.gateway.transfer.ContentWriter;
 import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.metadata.Condition;
@@ -70,6 +68,7 @@ public record FormUploads(Store store, Authenticator authenticator) {
     request.checkAuthorization(
         () -> Authorizer.authorizeRequest(request, Operation.POST_OBJECT, put));
     UnsupportedHeaders.checkRequest(put, Operation.POST_OBJECT);
+    store.keys().acceptHeaders(request, put, Operation.POST_OBJECT);
     String tagging = fields.get("tagging");
     List<Attribute> tags =
         tagging == null
@@ -110,8 +109,7 @@ public record FormUploads(Store store, Authenticator authenticator) {
               redirect.isEmpty()
                   ? createResponse(put, etag, fields.getOrDefault("success_action_status", ""))
                   : createRedirect(put, etag, redirect);
-          return Checksums.setHeaders(
-              VersionHeaders.setNewVersion(response, object).setEtag(etag), object.checksum());
+          return NewObject.setResponseHeaders(request, response, object);
         });
   }
 

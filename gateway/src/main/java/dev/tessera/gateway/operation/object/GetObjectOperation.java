@@ -3,8 +3,10 @@ package dev.tessera.gateway.operation.object;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.gateway.blob.BlobMissingException;
+import dev.tessera.gateway.encryption.DataKey;
 import dev.tessera.gateway.metadata.ReadListener;
 import dev.tessera.gateway.metadata.directory.DateLimits;
+import dev.tessera.gateway.operation.request.DataKeys;
 import dev.tessera.gateway.operation.request.ObjectLookup;
 import dev.tessera.gateway.operation.request.ReadOperation;
 import dev.tessera.gateway.operation.request.Request;
@@ -18,6 +20,7 @@ import dev.tessera.protocol.metadata.ContentRequest;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
+import dev.tessera.protocol.object.WrappedKey;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.ByteRange;
 import dev.tessera.s3.Operation;
@@ -138,9 +141,12 @@ public final class GetObjectOperation extends ReadOperation
   }
 
   private void respondWithObject(ObjectRecord object) {
+    // Even a 304 or 412 says something about the content, so the customer's key comes first.
+    WrappedKey storedKey = object.content().findKey();
+    DataKey checkedKey = DataKeys.checkObjectKey(storedKey, request.encryption.customerKey());
     boolean isModified = store.objects().checkModified(request, preconditions, object);
     if (request.operation == Operation.GET_OBJECT_ATTRIBUTES) {
-      request.sendResponse(ObjectAttributes.createResponse(request.head, object, isModified));
+      request.sendResponse(ObjectAttributes.createResponse(request, object, isModified));
     } else if (!isModified) {
       request.sendResponse(ObjectHeaders.createNotModified(request, object));
     } else {
@@ -150,12 +156,14 @@ public final class GetObjectOperation extends ReadOperation
         request.sendResponse(head);
         return;
       }
+      DataKey dataKey = store.keys().unwrapKey(storedKey, checkedKey);
       response = head;
       changeState(State.PROCESSING, State.READING_CONTENT);
       request.trace.enterStage(Stage.BLOB_READ);
       Download.start(
           store.transfers(),
           object.content(),
+          dataKey,
           partial != null ? partial : new ByteRange(0, object.summary().size()),
           range != null && range.endsWith("-"),
           this);

@@ -1,7 +1,10 @@
 package dev.tessera.gateway.operation.object;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tessera.gateway.encryption.CustomerKey;
+import dev.tessera.gateway.encryption.DataKey;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.operation.attribute.Checksums;
 import dev.tessera.gateway.operation.attribute.StoredHeaders;
@@ -10,6 +13,7 @@ import dev.tessera.gateway.operation.attribute.WriteConditions;
 import dev.tessera.gateway.operation.listing.ListingQuery;
 import dev.tessera.gateway.operation.listing.UploadListing;
 import dev.tessera.gateway.operation.request.BodyReader;
+import dev.tessera.gateway.operation.request.DataKeys;
 import dev.tessera.gateway.operation.request.Failures;
 import dev.tessera.gateway.operation.request.FutureWrites;
 import dev.tessera.gateway.operation.request.LockDocuments;
@@ -24,10 +28,12 @@ import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.ResponseDetails;
 import dev.tessera.protocol.metadata.Upload;
+import dev.tessera.protocol.object.Encryption;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
 import dev.tessera.protocol.object.VersionId;
+import dev.tessera.protocol.object.WrappedKey;
 import dev.tessera.s3.AmzHeaders;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
@@ -85,16 +91,18 @@ public record MultipartUploads(Store store) {
     return store
         .bodies()
         .readEmptyBody(request)
-        .thenCompose(_ ->
-            store
-                .writes()
-                .admitAndCommit(request, head.key(), key -> new Mutation.CreateUpload(key, upload)))
-        .thenApply(result -> {
-          ResponseDetails earlier = result.earlierResponse();
+        .thenCompose(
+            _ -> store.buckets().withBucket(head.bucket(), CompletableFuture::completedFuture))
+        .thenCompose(
+            bucket -> commitCreation(request, upload, store.keys().generateKey(request, bucket)))
+        .thenApply(commit -> {
+          ResponseDetails earlier = commit.result().earlierResponse();
           S3Response response =
               S3Response.ofXml(
                   createResult("InitiateMultipartUploadResult", head)
                       .writeElement("UploadId", earlier == null ? uploadId : earlier.uploadId()));
+          request.encryption.setHeaders(
+              response, ((Mutation.CreateUpload) commit.mutation()).upload().key());
           return algorithm == null || type == null
               ? response
               : response
@@ -103,17 +111,40 @@ public record MultipartUploads(Store store) {
         });
   }
 
+  private CompletableFuture<FutureWrites.Commit> commitCreation(
+      Request request, UploadRecord upload, @Nullable DataKey dataKey) {
+    return store
+        .writes()
+        .commitWithoutBytes(
+            request,
+            request.head.key(),
+            key ->
+                new Mutation.CreateUpload(
+                    key,
+                    dataKey == null
+                        ? upload
+                        : upload.withKey(store.keys().wrapKey(request, dataKey))));
+  }
+
   public CompletableFuture<S3Response> uploadPart(Request request) {
     return writePart(
             request,
             request.exchange.getBody(),
             null,
             algorithm -> BodyReader.createUploadDigests(request, algorithm))
-        .thenApply(commit -> {
-          PartRecord part = getCommittedPart(commit);
-          return Checksums.setValueHeader(
-              new S3Response(200).setEtag(part.summary().etag()), part.checksum());
-        });
+        .thenApply(written ->
+            Checksums.setValueHeader(
+                request.encryption.setHeaders(
+                    new S3Response(200).setEtag(written.getPart().summary().etag()),
+                    written.uploadKey),
+                request.encryption.decryptChecksum(written.getPart().checksum())));
+  }
+
+  /** A part that has been stored. {@code uploadKey} is null for plaintext. */
+  record WrittenPart(FutureWrites.Commit commit, @Nullable WrappedKey uploadKey) {
+    PartRecord getPart() {
+      return ((Mutation.PutPart) commit.mutation()).part();
+    }
   }
 
   /**
@@ -122,7 +153,7 @@ public record MultipartUploads(Store store) {
    * @param sourceVersionId the version that a copy reads, or null
    * @param digests receives the upload's checksum algorithm
    */
-  CompletableFuture<FutureWrites.Commit> writePart(
+  CompletableFuture<WrittenPart> writePart(
       Request request,
       ByteSource source,
       @Nullable VersionId sourceVersionId,
@@ -132,12 +163,22 @@ public record MultipartUploads(Store store) {
     return getUpload(head, false, UnaryOperator.identity())
         .thenCompose(upload -> {
           String algorithm = upload.record().checksumAlgorithm();
+          WrappedKey storedKey = upload.record().key();
+          DataKey uploadKey =
+              store
+                  .keys()
+                  .unwrapKey(
+                      storedKey,
+                      DataKeys.checkUploadKey(storedKey, request.encryption.customerKey()));
+          byte[] salt = uploadKey == null ? null : DataKey.generateSalt();
           UploadOperation.Input input =
               new UploadOperation.Input(
                   source,
                   digests.apply(algorithm == null ? null : ChecksumAlgorithm.valueOf(algorithm)),
                   Limits.ofPart(number),
-                  sourceVersionId);
+                  sourceVersionId,
+                  new UploadOperation.PartEncryption(
+                      uploadKey == null ? null : uploadKey.derivePartKey(requireNonNull(salt))));
           return store
               .writes()
               .uploadAndCommit(
@@ -145,21 +186,19 @@ public record MultipartUploads(Store store) {
                   head.key(),
                   input,
                   (key, stored) ->
-                      new Mutation.PutPart(key, getUploadId(head), createPart(number, stored)));
+                      new Mutation.PutPart(
+                          key, getUploadId(head), createPart(number, stored, salt)))
+              .thenApply(commit -> new WrittenPart(commit, storedKey));
         });
   }
 
-  /** {@code commit} is a result of {@link #writePart}. */
-  static PartRecord getCommittedPart(FutureWrites.Commit commit) {
-    return ((Mutation.PutPart) commit.mutation()).part();
-  }
-
-  private PartRecord createPart(int number, StoredContent stored) {
+  private PartRecord createPart(int number, StoredContent stored, byte @Nullable [] salt) {
     return new PartRecord(
         number,
         stored.createSummary(store.getCurrentMillis()),
         stored.content().blobs(),
-        stored.checksum());
+        stored.checksum(),
+        salt);
   }
 
   public CompletableFuture<S3Response> abortUpload(Request request) {
@@ -184,15 +223,17 @@ public record MultipartUploads(Store store) {
             commitCompletion(request, completion, 1)
                 .exceptionallyCompose(failure ->
                     Failures.hasError(failure, S3Error.NO_SUCH_UPLOAD)
-                        ? findCompletedObject(head, completion)
+                        ? findCompletedObject(request, completion)
                         : failedFuture(failure)))
         .thenApply(object -> {
           XmlWriter xml =
               createResult("CompleteMultipartUploadResult", head)
                   .writeElement("Location", head.formatObjectPath())
                   .writeEtag(object.summary().etag());
+          S3Response response =
+              S3Response.ofXml(Checksums.writeValueAndType(xml, object.checksum()));
           return VersionHeaders.setNewVersion(
-              S3Response.ofXml(Checksums.writeValueAndType(xml, object.checksum())), object);
+              request.encryption.setHeaders(response, object.content().findKey()), object);
         });
   }
 
@@ -204,6 +245,7 @@ public record MultipartUploads(Store store) {
             ListingQuery.MAX_ENTRIES, head.getIntParameter("max-parts", ListingQuery.MAX_ENTRIES));
     return getUpload(head, true, parts -> selectListedParts(parts, marker, maxParts + 1))
         .thenApply(upload -> {
+          boolean showsChecksums = checkOptionalKey(request, upload.record().key(), false);
           List<PartRecord> remaining = upload.parts();
           List<PartRecord> page = remaining.subList(0, Math.min(maxParts, remaining.size()));
           XmlWriter xml = createResult("ListPartsResult", head);
@@ -219,10 +261,26 @@ public record MultipartUploads(Store store) {
                 .writeLastModified(part.summary().lastModifiedMillis())
                 .writeEtag(part.summary().etag())
                 .writeElement("Size", part.summary().size());
-            Checksums.writeValue(xml, part.checksum()).closeElement("Part");
+            Checksums.writeValue(
+                    xml,
+                    showsChecksums ? request.encryption.decryptChecksum(part.checksum()) : null)
+                .closeElement("Part");
           }
           return S3Response.ofXml(xml);
         });
+  }
+
+  /**
+   * Verifies the customer's key of a request that needs it only for checksums. Returns whether the
+   * request can read those.
+   */
+  private static boolean checkOptionalKey(
+      Request request, @Nullable WrappedKey storedKey, boolean needsChecksums) {
+    CustomerKey customerKey = request.encryption.customerKey();
+    if (customerKey != null || needsChecksums) {
+      DataKeys.checkUploadKey(storedKey, customerKey);
+    }
+    return customerKey != null || storedKey == null || !storedKey.usesCustomerKey();
   }
 
   /** Returns the first {@code maxCount} parts after {@code marker}, without their blobs. */
@@ -242,11 +300,20 @@ public record MultipartUploads(Store store) {
     Condition condition = WriteConditions.parseCondition(head);
     return getUpload(head, true, completion::retainListedParts)
         .thenCompose(upload -> {
-          ObjectRecord object = completion.assembleObject(upload, head, store.getCurrentMillis());
+          UploadRecord record = upload.record();
+          checkOptionalKey(
+              request,
+              record.key(),
+              record.checksumAlgorithm() != null || completion.hasChecksums(head));
+          ObjectRecord object =
+              completion.assembleObject(upload, head, request.encryption, store.getCurrentMillis());
           return store
               .writes()
               .admitAndCommit(
-                  request, head.key(), key -> new Mutation.CompleteUpload(key, object, condition))
+                  request,
+                  head.key(),
+                  key ->
+                      new Mutation.CompleteUpload(key, toStoredObject(request, object), condition))
               .thenApply(result -> object.withVersion(result.version()))
               .exceptionallyCompose(failure -> {
                 if (!Failures.hasError(failure, S3Error.INVALID_PART)) {
@@ -260,9 +327,23 @@ public record MultipartUploads(Store store) {
         });
   }
 
+  /** A rotation may have passed the upload since it was read, so the key is wrapped again. */
+  private ObjectRecord toStoredObject(Request request, ObjectRecord object) {
+    Encryption encryption = object.content().encryption();
+    if (encryption == null) {
+      return object;
+    }
+    Encryption current =
+        new Encryption(store.keys().rewrapKey(encryption.key()), encryption.parts());
+    return object
+        .withContent(object.content().withEncryption(current))
+        .withChecksum(request.encryption.encryptChecksum(object.checksum()));
+  }
+
   /** A completion that is repeated after a lost response succeeds, and writes nothing. */
   private CompletableFuture<ObjectRecord> findCompletedObject(
-      S3Request head, Completion completion) {
+      Request request, Completion completion) {
+    S3Request head = request.head;
     return store
         .buckets()
         .withBucket(
@@ -277,7 +358,12 @@ public record MultipartUploads(Store store) {
                     object.multipart() != null
                         && object.multipart().uploadId().equals(getUploadId(head)))
                 .filter(object -> object.summary().etag().equals(completion.computeEtag()))
-                .map(object -> Completion.checkRepeatedRequest(head, object))
+                .map(object -> {
+                  checkOptionalKey(request, object.content().findKey(), object.checksum() != null);
+                  return Completion.checkRepeatedRequest(
+                      head,
+                      object.withChecksum(request.encryption.decryptChecksum(object.checksum())));
+                })
                 .orElseThrow(Failures::createNoSuchUpload));
   }
 

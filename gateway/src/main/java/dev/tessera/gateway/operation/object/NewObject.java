@@ -2,11 +2,13 @@ package dev.tessera.gateway.operation.object;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.gateway.operation.attribute.Checksums;
 import dev.tessera.gateway.operation.request.ContentRequiredException;
 import dev.tessera.gateway.operation.request.FutureWrites;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Store;
 import dev.tessera.gateway.operation.request.UploadOperation;
+import dev.tessera.gateway.operation.request.VersionHeaders;
 import dev.tessera.gateway.transfer.ContentWriter;
 import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.protocol.ObjectKey;
@@ -15,8 +17,11 @@ import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.object.Attribute;
 import dev.tessera.protocol.object.Content;
+import dev.tessera.protocol.object.Encryption;
 import dev.tessera.protocol.object.ObjectLock;
 import dev.tessera.protocol.object.ObjectRecord;
+import dev.tessera.protocol.object.WrappedKey;
+import dev.tessera.s3.server.S3Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +40,13 @@ record NewObject(
   /** Returns the object that the {@code result} of {@link #createMutation} has stored. */
   static ObjectRecord getCommittedObject(Mutation mutation, MutationResult result) {
     return ((Mutation.PutObject) mutation).object().withVersion(result.version());
+  }
+
+  /** Adds the headers that describe the {@code stored} object of a PUT or form. */
+  static S3Response setResponseHeaders(Request request, S3Response response, ObjectRecord stored) {
+    VersionHeaders.setNewVersion(response, stored).setEtag(stored.summary().etag());
+    request.encryption.setHeaders(response, stored.content().findKey());
+    return Checksums.setHeaders(response, request.encryption.decryptChecksum(stored.checksum()));
   }
 
   Mutation createMutation(ObjectKey key, StoredContent stored, long nowMillis) {
@@ -65,9 +77,14 @@ record NewObject(
             tags,
             condition.withSource(requireNonNull(condition.source()).withKeptContent()),
             lock);
+    // The response and a retry need only the type of the encryption.
+    WrappedKey storedKey = source.content().findKey();
     StoredContent omitted =
         new StoredContent(
-            new Content(new byte[0], List.of()),
+            new Content(
+                new byte[0],
+                List.of(),
+                storedKey == null ? null : new Encryption(storedKey, List.of())),
             source.summary().size(),
             source.summary().etag(),
             source.checksum());

@@ -2,6 +2,7 @@ package dev.tessera.gateway.operation.object;
 
 import dev.tessera.gateway.operation.attribute.Checksums;
 import dev.tessera.gateway.operation.listing.ListingQuery;
+import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.protocol.object.ObjectChecksum;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectRecord.Part;
@@ -35,22 +36,23 @@ final class ObjectAttributes {
     return names;
   }
 
-  static S3Response createResponse(S3Request head, ObjectRecord object, boolean isModified) {
+  static S3Response createResponse(Request request, ObjectRecord object, boolean isModified) {
     S3Response response =
         isModified
-            ? ObjectHeaders.createResponse(200, object).setXml(createDocument(head, object))
-            : ObjectHeaders.createResponse(304, object);
+            ? ObjectHeaders.createResponse(request, 200, object)
+                .setXml(createDocument(request, object))
+            : ObjectHeaders.createResponse(request, 304, object);
     // The body depends on request headers, so a cache must not even revalidate it.
     return response.setHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
   }
 
-  private static XmlWriter createDocument(S3Request head, ObjectRecord object) {
-    List<String> names = parseNames(head);
+  private static XmlWriter createDocument(Request request, ObjectRecord object) {
+    List<String> names = parseNames(request.head);
     ObjectSummary summary = object.summary();
     XmlWriter xml =
         new XmlWriter("GetObjectAttributesResponse")
             .writeElement("ETag", names.contains("ETag") ? summary.etag() : null);
-    ObjectChecksum checksum = object.checksum();
+    ObjectChecksum checksum = request.encryption.decryptChecksum(object.checksum());
     if (names.contains("Checksum") && checksum != null) {
       xml.openElement("Checksum")
           .writeElement(
@@ -60,7 +62,7 @@ final class ObjectAttributes {
           .closeElement("Checksum");
     }
     if (names.contains("ObjectParts") && object.multipart() != null) {
-      writeParts(xml, head, object.multipart().parts());
+      writeParts(xml, request, object.multipart().parts());
     }
     xml.writeElement("StorageClass", names.contains("StorageClass") ? "STANDARD" : null)
         .writeElement(
@@ -68,7 +70,8 @@ final class ObjectAttributes {
     return xml;
   }
 
-  private static void writeParts(XmlWriter xml, S3Request head, List<Part> parts) {
+  private static void writeParts(XmlWriter xml, Request request, List<Part> parts) {
+    S3Request head = request.head;
     int marker =
         S3Request.parseInt(
             "x-amz-part-number-marker", head.headers().get("x-amz-part-number-marker", "0"));
@@ -88,7 +91,8 @@ final class ObjectAttributes {
       xml.openElement("Part")
           .writeElement("PartNumber", index + 1L)
           .writeElement("Size", parts.get(index).size());
-      Checksums.writeValue(xml, parts.get(index).checksum()).closeElement("Part");
+      Checksums.writeValue(xml, request.encryption.decryptChecksum(parts.get(index).checksum()))
+          .closeElement("Part");
     }
     xml.closeElement("ObjectParts");
   }

@@ -4,6 +4,7 @@ import dev.tessera.gateway.operation.attribute.Checksums;
 import dev.tessera.gateway.operation.attribute.StoredHeaders;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.VersionHeaders;
+import dev.tessera.protocol.object.ObjectChecksum;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectRecord.Part;
 import dev.tessera.protocol.object.ObjectSummary;
@@ -25,7 +26,7 @@ final class ObjectHeaders {
   private ObjectHeaders() {}
 
   static S3Response createNotModified(Request request, ObjectRecord object) {
-    S3Response response = createResponse(304, object);
+    S3Response response = createResponse(request, 304, object);
     StoredHeaders.applyHeaders(object.headers(), request.head, request.accessKey != null, response);
     return response;
   }
@@ -39,7 +40,7 @@ final class ObjectHeaders {
     ByteRange range = partial == null ? new ByteRange(0, summary.size()) : partial;
     // Content-Range cannot describe an empty part.
     boolean isPartial = partial != null && partial.length() > 0;
-    S3Response response = createResponse(isPartial ? 206 : 200, object);
+    S3Response response = createResponse(request, isPartial ? 206 : 200, object);
     response.setHeader(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
     StoredHeaders.applyHeaders(object.headers(), head, request.accessKey != null, response);
     if (isPartial) {
@@ -56,7 +57,7 @@ final class ObjectHeaders {
           "x-amz-mp-parts-count", Integer.toString(object.multipart().parts().size()));
     }
     if (includesChecksum) {
-      setChecksum(response, object, partNumber, range);
+      setChecksum(request, response, object, partNumber, range);
     }
     return response.setContentLength(range.length());
   }
@@ -78,21 +79,24 @@ final class ObjectHeaders {
 
   /** SDKs compare a checksum with the received bytes, so it must cover exactly {@code range}. */
   private static void setChecksum(
-      S3Response response, ObjectRecord object, int partNumber, ByteRange range) {
+      Request request, S3Response response, ObjectRecord object, int partNumber, ByteRange range) {
+    ObjectChecksum checksum = request.encryption.decryptChecksum(object.checksum());
     if (partNumber > 0 && object.multipart() != null) {
-      Checksums.setHeaders(response, object.multipart().parts().get(partNumber - 1).checksum());
-      if (object.checksum() != null) {
-        response.setHeader(
-            AmzHeaders.CHECKSUM_TYPE, ChecksumAlgorithm.getType(object.checksum().value()));
+      Part part = object.multipart().parts().get(partNumber - 1);
+      Checksums.setHeaders(response, request.encryption.decryptChecksum(part.checksum()));
+      if (checksum != null) {
+        response.setHeader(AmzHeaders.CHECKSUM_TYPE, ChecksumAlgorithm.getType(checksum.value()));
       }
     } else if (range.length() == object.summary().size()) {
-      Checksums.setHeaders(response, object.checksum());
+      Checksums.setHeaders(response, checksum);
     }
   }
 
-  static S3Response createResponse(int status, ObjectRecord object) {
+  static S3Response createResponse(Request request, int status, ObjectRecord object) {
     ObjectSummary summary = object.summary();
-    return VersionHeaders.setVersion(new S3Response(status), object.version())
+    S3Response response =
+        request.encryption.setHeaders(new S3Response(status), object.content().findKey());
+    return VersionHeaders.setVersion(response, object.version())
         .setEtag(summary.etag())
         .setHeader(
             HttpHeaderNames.LAST_MODIFIED, Timestamps.formatHttp(summary.lastModifiedMillis()));

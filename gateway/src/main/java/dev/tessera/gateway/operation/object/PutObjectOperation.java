@@ -1,6 +1,5 @@
 package dev.tessera.gateway.operation.object;
 
-import dev.tessera.gateway.operation.attribute.Checksums;
 import dev.tessera.gateway.operation.attribute.StoredHeaders;
 import dev.tessera.gateway.operation.attribute.Tagging;
 import dev.tessera.gateway.operation.attribute.WriteConditions;
@@ -9,7 +8,6 @@ import dev.tessera.gateway.operation.request.LockDocuments;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Store;
 import dev.tessera.gateway.operation.request.UploadOperation;
-import dev.tessera.gateway.operation.request.VersionHeaders;
 import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Mutation;
@@ -53,8 +51,6 @@ public final class PutObjectOperation extends UploadOperation {
   @Override
   protected void onCommitted(Mutation mutation, MutationResult result) {
     ObjectRecord stored = NewObject.getCommittedObject(mutation, result);
-    S3Response response =
-        VersionHeaders.setNewVersion(new S3Response(200), stored).setEtag(stored.summary().etag());
-    request.sendResponse(Checksums.setHeaders(response, stored.checksum()));
+    request.sendResponse(NewObject.setResponseHeaders(request, new S3Response(200), stored));
   }
 }

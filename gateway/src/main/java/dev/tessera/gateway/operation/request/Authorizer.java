@@ -30,6 +30,7 @@ public final class Authorizer {
   public static void authorizeRequest(Request request, Operation operation, S3Request head) {
     switch (operation) {
       case HEAD_BUCKET, GET_BUCKET_SETTING -> requireBucketAccess(request, head.bucket());
+      case GET_BUCKET_ENCRYPTION -> requireEncryptionRead(request, head.bucket());
       case DELETE_OBJECTS -> requireAnyDeletion(request, head.bucket());
       default -> {
         Action action = selectAction(operation, head);
@@ -194,6 +195,8 @@ public final class Authorizer {
       case GET_PUBLIC_ACCESS_BLOCK -> Action.GET_BUCKET_PUBLIC_ACCESS_BLOCK;
       case PUT_PUBLIC_ACCESS_BLOCK, DELETE_PUBLIC_ACCESS_BLOCK ->
           Action.PUT_BUCKET_PUBLIC_ACCESS_BLOCK;
+      case GET_BUCKET_ENCRYPTION -> Action.GET_ENCRYPTION_CONFIGURATION;
+      case PUT_BUCKET_ENCRYPTION, DELETE_BUCKET_ENCRYPTION -> Action.PUT_ENCRYPTION_CONFIGURATION;
       case GET_BUCKET_CORS -> Action.GET_BUCKET_CORS;
       case PUT_BUCKET_CORS, DELETE_BUCKET_CORS -> Action.PUT_BUCKET_CORS;
       case HEAD_BUCKET, GET_BUCKET_SETTING, DELETE_OBJECTS, PREFLIGHT, ASSUME_ROLE ->
@@ -226,6 +229,16 @@ public final class Authorizer {
         requireAction(request, Action.PUT_BUCKET_VERSIONING, bucket, name);
         requireAction(request, Action.PUT_BUCKET_OBJECT_LOCK_CONFIGURATION, bucket, name);
       }
+    }
+  }
+
+  /** As for a fixed setting, {@code ListBucket} in a session's policy is enough. */
+  private static void requireEncryptionRead(Request request, String bucket) {
+    Action action = Action.GET_ENCRYPTION_CONFIGURATION;
+    if (isDeniedByBucket(new ActionContext(request, null), action, bucket, "")) {
+      throw createDenial(request, action, bucket);
+    } else if (!isAllowed(request, action, bucket, "")) {
+      requireBucketAccess(request, bucket);
     }
   }
 

@@ -54,6 +54,11 @@ public final class BucketResolver {
     return attemptAction(name, action, 1);
   }
 
+  /** See {@link BucketRegistry#getCachedBucket}. */
+  public @Nullable Bucket findCachedBucket(String name) {
+    return registry.getCachedBucket(name);
+  }
+
   /** Returns the cached bucket if an operation can use it at once, or else null. */
   public @Nullable Bucket findUsableBucket(String name) {
     Bucket cached = registry.getCachedBucket(name);

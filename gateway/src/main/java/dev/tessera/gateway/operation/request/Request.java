@@ -3,6 +3,7 @@ package dev.tessera.gateway.operation.request;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.gateway.admission.Caller;
+import dev.tessera.gateway.encryption.EncryptionHeaders;
 import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.Requester;
 import dev.tessera.gateway.metadata.WriteSource;
@@ -57,6 +58,8 @@ public final class Request implements Requester, ClientConnection, Caller {
    * row.
    */
   public boolean hasEndedCredentials;
+
+  public EncryptionHeaders encryption = EncryptionHeaders.NONE;
 
   public PayloadSigning signing = PayloadSigning.UNSIGNED;
 

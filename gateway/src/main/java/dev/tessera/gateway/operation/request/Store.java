@@ -26,7 +26,8 @@ public record Store(
     BucketChanges bucketChanges,
     TransferResources transfers,
     Admission admission,
-    ChangeAuditor auditor) {
+    ChangeAuditor auditor,
+    DataKeys keys) {
   public FutureWrites writes() {
     return new FutureWrites(this);
   }

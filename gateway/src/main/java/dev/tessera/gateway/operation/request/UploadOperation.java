@@ -2,6 +2,8 @@ package dev.tessera.gateway.operation.request;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.gateway.encryption.CustomerKey;
+import dev.tessera.gateway.encryption.DataKey;
 import dev.tessera.gateway.operation.retry.CallTarget;
 import dev.tessera.gateway.trace.Stage;
 import dev.tessera.gateway.transfer.ContentWriter;
@@ -9,9 +11,11 @@ import dev.tessera.gateway.transfer.StoredContent;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.object.Encryption;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.s3.payload.ByteSource;
 import dev.tessera.s3.payload.PayloadDigests;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -23,18 +27,32 @@ public abstract class UploadOperation extends WriteOperation implements ContentW
    * The bytes to store.
    *
    * @param copySourceVersionId the version that {@code source} reads, or null
+   * @param part null for an object, whose encryption the request and its bucket select
    */
   public record Input(
       ByteSource source,
       PayloadDigests digests,
       ContentWriter.Limits limits,
-      @Nullable VersionId copySourceVersionId) {
+      @Nullable VersionId copySourceVersionId,
+      @Nullable PartEncryption part) {
+    public Input(
+        ByteSource source,
+        PayloadDigests digests,
+        ContentWriter.Limits limits,
+        @Nullable VersionId copySourceVersionId) {
+      this(source, digests, limits, copySourceVersionId, null);
+    }
+
     public Input(ByteSource source, PayloadDigests digests, ContentWriter.Limits limits) {
       this(source, digests, limits, null);
     }
   }
 
+  /** A part is encrypted as its upload is. {@code key} is null for plaintext. */
+  public record PartEncryption(@Nullable DataKey key) {}
+
   private final Input input;
+  private @Nullable DataKey dataKey;
   private @Nullable Runnable endUpload;
   private @Nullable StoredContent content;
 
@@ -47,9 +65,11 @@ public abstract class UploadOperation extends WriteOperation implements ContentW
 
   @Override
   protected final void readInput() {
+    dataKey = input.part != null ? input.part.key : store.keys().generateKey(request, getBucket());
     endUpload = store.transfers().blobs().beginUpload();
     request.trace.enterStage(Stage.CLIENT_BODY);
-    new ContentWriter(store.transfers(), input.source, input.digests, input.limits, this).start();
+    new ContentWriter(store.transfers(), input.source, input.digests, input.limits, dataKey, this)
+        .start();
   }
 
   @Override
@@ -82,7 +102,21 @@ public abstract class UploadOperation extends WriteOperation implements ContentW
 
   @Override
   protected final Mutation createMutation(ObjectKey key) {
-    return createMutation(key, requireNonNull(content));
+    StoredContent stored = requireNonNull(content);
+    return createMutation(key, dataKey == null ? stored : addEncryption(stored, dataKey));
+  }
+
+  private StoredContent addEncryption(StoredContent stored, DataKey key) {
+    CustomerKey customerKey = request.encryption.customerKey();
+    return new StoredContent(
+        input.part != null
+            ? stored.content()
+            : stored
+                .content()
+                .withEncryption(new Encryption(store.keys().wrapKey(request, key), List.of())),
+        stored.size(),
+        customerKey == null ? stored.etag() : customerKey.computeEtag(stored.etag()),
+        request.encryption.encryptChecksum(stored.checksum()));
   }
 
   @Override

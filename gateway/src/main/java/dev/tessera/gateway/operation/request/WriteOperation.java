@@ -98,6 +98,11 @@ public abstract class WriteOperation extends BucketOperation implements WriteLis
     return key;
   }
 
+  /** Call it from {@link #readInput} on. */
+  protected final Bucket getBucket() {
+    return requireNonNull(bucket);
+  }
+
   /** Notes that the write waits only for the cluster from now on. */
   protected final void beginClusterWait() {
     if (permit != null) {

@@ -3,6 +3,7 @@ package dev.tessera.gateway.operation.object;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessera.gateway.encryption.EncryptionHeaders;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.Upload;
@@ -81,6 +82,7 @@ class CompletionTest {
                 parts),
             S3Request.parse(
                 new RequestHead(HttpMethod.POST, "/photos/key", true, new RequestHeaders()), null),
+            EncryptionHeaders.NONE,
             0);
   }
 }
