@@ -22,14 +22,20 @@ class ReplicaEraserTest {
   void deletesEarlierLogSegmentsWhileAVoterIsDownAndKeepsItsTime() throws IOException {
     group = new TestGroup(directory);
     // Several segments, so that some are recycled.
-    for (int count = 0; count < 12; count++) {
+    for (int count = 1; count <= 12; count++) {
       commitEntry("key-%012d".formatted(-count) + SECRET.repeat(4_000));
     }
     group.nodes.forEach(group::assertComplete);
     TestNode stopped = group.getOthers(group.awaitLeader()).getFirst();
     List<TestNode> running = group.getOthers(stopped);
     stopped.stop();
-    assertThat(group.nodes).allMatch(ReplicaEraserTest::hasSecret);
+    // A leader keeps its log for a minute for a voter that has responded to it.
+TestNode successor = running.stream().filter(node -> !node.isLeader()).findFirst().orElseThrow();
+TestGroup.waitUntil(() -> {
+running.forEach(node -> node.replica.transferLeadership(successor.self));
+return successor.isLeader();
+});
+assertThat(group.nodes).allMatch(ReplicaEraserTest::hasSecret);
 
     running.forEach(node -> node.state.cleanedBeforeMillis = 100);
     running.forEach(node -> awaitErasure(node, 100));
