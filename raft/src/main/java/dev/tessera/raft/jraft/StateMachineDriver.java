@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.entity.LeaderChangeContext;
 import com.alipay.sofa.jraft.entity.LogId;
@@ -157,7 +158,14 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
 
   @Override
   public boolean onSnapshotLoad(SnapshotReader reader) {
-    return failure.tryRun(() -> loadSnapshot(reader));
+    // JRaft closes the reader only at its start, and keeps a snapshot for as long as one is open.
+    boolean isDownload = node.getNodeState() != State.STATE_UNINITIALIZED;
+    return failure.tryRun(() -> {
+      loadSnapshot(reader);
+      if (isDownload) {
+        reader.close();
+      }
+    });
   }
 
   private void loadSnapshot(SnapshotReader reader) throws IOException {

@@ -30,12 +30,13 @@ class ReplicaEraserTest {
     List<TestNode> running = group.getOthers(stopped);
     stopped.stop();
     // A leader keeps its log for a minute for a voter that has responded to it.
-TestNode successor = running.stream().filter(node -> !node.isLeader()).findFirst().orElseThrow();
-TestGroup.waitUntil(() -> {
-running.forEach(node -> node.replica.transferLeadership(successor.self));
-return successor.isLeader();
-});
-assertThat(group.nodes).allMatch(ReplicaEraserTest::hasSecret);
+    TestNode successor =
+        running.stream().filter(node -> !node.isLeader()).findFirst().orElseThrow();
+    TestGroup.waitUntil(() -> {
+      running.forEach(node -> node.replica.transferLeadership(successor.self));
+      return successor.isLeader();
+    });
+    assertThat(group.nodes).allMatch(ReplicaEraserTest::hasSecret);
 
     running.forEach(node -> node.state.cleanedBeforeMillis = 100);
     running.forEach(node -> awaitErasure(node, 100));
