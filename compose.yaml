@@ -29,6 +29,16 @@ services:
     entrypoint: [sh, -c, test -e /etc/tessera/cluster.pem || tessera credentials create /etc/tessera/cluster.pem]
     volumes: [credentials:/etc/tessera]
 
+  # Only the gateway mounts this volume. Back it up: see docs/encryption.md.
+  master-keys:
+    image: tessera:local
+    pull_policy: never
+    entrypoint: [sh, -c, test -e /var/lib/tessera/master-keys || tessera master-key create /var/lib/tessera/master-keys]
+    volumes: [master-keys:/var/lib/tessera]
+    depends_on:
+      credentials:
+        condition: service_completed_successfully
+
   coordinator1:
     <<: *node
     command: coordinator --advertise=coordinator1:7000 --data-dir=/var/lib/tessera/data
@@ -61,11 +71,16 @@ services:
 
   gateway:
     <<: *node
-    command: gateway --advertise=gateway:7000 --s3-listen=0.0.0.0:9000
+    command: gateway --advertise=gateway:7000 --s3-listen=0.0.0.0:9000 --master-keys=/var/lib/tessera/master-keys
+    volumes: [credentials:/etc/tessera:ro, master-keys:/var/lib/tessera]
+    depends_on:
+      master-keys:
+        condition: service_completed_successfully
     ports: ["127.0.0.1:9000:9000"]
 
 volumes:
   credentials:
+  master-keys:
   coordinator1:
   coordinator2:
   coordinator3:

@@ -304,6 +304,8 @@ final class CoordinatorLeader {
       case Command.DeleteAccessKey delete -> AccessKeyCommands.deleteKey(state, delete.keyId());
       case Command.SetDraining(int nodeId, boolean draining) ->
           setDraining(state, nodeId, draining);
+      case Command.ActivateMasterKey activate ->
+          MasterKeyCommands.activateKey(state.map(), activate);
       case Command.RaiseWireVersion(int version) ->
           WireVersionCommands.raiseVersion(buildView(state), version);
       case Command.RestartGroups restart ->

@@ -3,6 +3,7 @@ package dev.tessera.launcher;
 import dev.tessera.command.CommandException;
 import dev.tessera.command.Json;
 import dev.tessera.command.PrivateFiles;
+import dev.tessera.gateway.encryption.MasterKeys;
 import dev.tessera.launcher.ClusterLayout.Member;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.netty.ClusterCredentials;
@@ -33,6 +34,17 @@ public final class ClusterDirectory {
 
   public Path getCredentialsFile() {
     return path.resolve("credentials.pem");
+  }
+
+  public Path getMasterKeyFile() {
+    return path.resolve("master-keys");
+  }
+
+  /** Also gives a key to a cluster of an earlier release, which has no encrypted object. */
+  void createMissingMasterKey() throws IOException {
+    if (Files.notExists(getMasterKeyFile())) {
+      PrivateFiles.replaceFile(getMasterKeyFile(), MasterKeys.generate().formatFile());
+    }
   }
 
   Path getEnvironmentFile() {

@@ -147,6 +147,7 @@ public final class ClusterStartCommand implements Callable<Integer> {
           ClusterLayout.createEmpty(
               Objects.requireNonNullElse(groupCount, CoordinatorSettings.DEFAULTS.groupCount()));
     }
+    directory.createMissingMasterKey();
     layout = addMembers(layout, Role.COORDINATOR, coordinatorCount, 3);
     layout = addMembers(layout, Role.STORAGE, storageCount, 3);
     layout = addMembers(layout, Role.WITNESS, witnessCount, 2);

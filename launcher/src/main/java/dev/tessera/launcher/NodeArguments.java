@@ -219,7 +219,12 @@ final class NodeArguments {
           case COORDINATOR -> List.of(dataDirectory, "--groups=" + layout.groupCount());
           case WITNESS -> List.of();
           case STORAGE -> List.of(dataDirectory, threads, cacheSize);
-          case GATEWAY -> List.of("--s3-listen=" + member.formatS3Address(), threads, cacheSize);
+          case GATEWAY ->
+              List.of(
+                  "--s3-listen=" + member.formatS3Address(),
+                  "--master-keys=" + directory.getMasterKeyFile(),
+                  threads,
+                  cacheSize);
         });
     return flags;
   }

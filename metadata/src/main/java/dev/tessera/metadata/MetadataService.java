@@ -104,6 +104,7 @@ public final class MetadataService {
     server.register(MetadataRpc.READ_LINEARIZABLE, this::readLinearizably);
     server.register(MetadataRpc.SCAN_RANGE, this::scanRange);
     server.register(UsageRpc.ESTIMATE_USAGE, this::estimateUsage);
+    new KeyRotationService(node, this::getReplica).start(server);
     new ReferenceService(node, this::getReplica).start(server);
     server.register(
         MetadataRpc.READ_CHANGE_LOG,
@@ -365,7 +366,7 @@ public final class MetadataService {
     });
   }
 
-  private static void checkOwnership(int groupId, EpochRecord record, KeyRange range) {
+  static void checkOwnership(int groupId, EpochRecord record, KeyRange range) {
     if (!record.ownsRange(range)) {
       throw new RpcException(
           RpcException.Code.UNAVAILABLE, "groupId=" + groupId + " does not own range=" + range);

@@ -109,6 +109,8 @@ public final class GatewayNode extends NodeCommand {
 
   @Mixin CapacityOptions capacity = new CapacityOptions();
 
+  @Mixin EncryptionOptions encryption = new EncryptionOptions();
+
   GatewayNode() {
     super(NodeInfo.Role.GATEWAY, 7400);
   }
@@ -116,6 +118,7 @@ public final class GatewayNode extends NodeCommand {
   @Override
   void validateSettings(CommandSpec commandSpec, Node.Description description) {
     capacity.validateOptions(commandSpec);
+    encryption.readKeyFile(commandSpec);
     if (poolSize != null && poolSize < 0) {
       throw new ParameterException(
           commandSpec.commandLine(), "pool-size=" + poolSize + " must not be negative");
@@ -168,7 +171,8 @@ public final class GatewayNode extends NodeCommand {
     backends.startPoolServers();
     Gateway gateway =
         new Gateway(
-            createSettings(),
+            createSettings()
+                .withEncryption(encryption.startServices(node, controlLoop, coordinator)),
             s3Loops,
             backends::createBackends,
             id -> findAccessKey(coordinator, id),

@@ -90,6 +90,13 @@ final class BucketScanner {
     return total;
   }
 
+  /** Calls the leader that owns the start of {@code remaining}, for its part of that range. */
+  <Q, R> R callLeader(
+      KeyRange remaining, RpcMethod<Q, R> method, BiFunction<Integer, KeyRange, Q> requestFactory)
+      throws InterruptedException {
+    return callOwnerWithRetries(remaining, method, requestFactory).response;
+  }
+
   private <Q, R> GroupResponse<R> callOwnerWithRetries(
       KeyRange remaining, RpcMethod<Q, R> method, BiFunction<Integer, KeyRange, Q> requestFactory)
       throws InterruptedException {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** The options that select the cluster of an administrative command. */
@@ -59,6 +60,14 @@ public final class ClusterOptions {
     return isLocal()
         ? new ClusterDirectory(dataDirectory).getCredentialsFile()
         : membership.getCredentialsFile(requireNonNull(spec));
+  }
+
+  Path getLocalMasterKeyFile() throws IOException {
+    if (!isLocal()) {
+      throw new ParameterException(
+          requireNonNull(spec).commandLine(), "master-keys is required with coordinators");
+    }
+    return new ClusterDirectory(dataDirectory).getMasterKeyFile();
   }
 
   /** Returns the nodes whose addresses are known without a coordinator. */

@@ -9,8 +9,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFileAttributeView;
-import java.nio.file.attribute.PosixFileAttributes;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -62,13 +60,7 @@ public final class CredentialsCommand {
         ConnectionReplacement.replaceOnAllNodes(connection, skipsUnreachable);
       }
       ClusterKeys nextKeys = keys.advanceRotation();
-      // The operator is usually root, and the nodes are not.
-      PosixFileAttributes previous = Files.readAttributes(file, PosixFileAttributes.class);
-      PrivateFiles.replaceFile(file, nextKeys.toPem());
-      PosixFileAttributeView view = Files.getFileAttributeView(file, PosixFileAttributeView.class);
-      view.setOwner(previous.owner());
-      view.setGroup(previous.group());
-      view.setPermissions(previous.permissions());
+      PrivateFiles.replaceContent(file, nextKeys.toPem());
       output.printf(
           "Step %d of %d: %s has keys %s. Copy it to every machine.%n",
           keys.getNextRotationStep(),

@@ -192,6 +192,7 @@ public final class BenchCommand implements Callable<Integer> {
               command.commandLine().getErr());
       session.setMinSessionCount(minSessionCount);
       session.setVersioned(workload.isVersioned);
+      session.setEncrypted(workload.isEncrypted);
       session.setTenantDepth(workload.getTenantDepth());
       try (var _ = new ShutdownGuard(session::interrupt)) {
         BenchReport report = runSession(session, settings);

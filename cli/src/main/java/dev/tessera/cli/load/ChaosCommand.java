@@ -274,6 +274,7 @@ public final class ChaosCommand implements Callable<Integer> {
               history,
               getProgress());
       session.setVersioned(workload.isVersioned);
+      session.setEncrypted(workload.isEncrypted);
       session.setTenantDepth(workload.getTenantDepth());
       interrupted.thenRun(session::interrupt);
       RangeShuffler shuffler =

@@ -164,13 +164,16 @@ final class WorkloadOptions {
       names = "--bucket",
       paramLabel = "NAME",
       description =
-          "Bucket, created if missing. Default: bench, followed by -versioned and -tenants with those options.")
+          "Bucket, created if missing. Default: bench, followed by -versioned, -tenants and -encrypted with those options.")
   private @Nullable String bucket;
 
   @Option(
       names = "--versioned",
       description = "Enable the bucket's versioning for good, and also request and check versions.")
   boolean isVersioned;
+
+  @Option(names = "--encrypted", description = "Make SSE-S3 the bucket's default encryption.")
+  boolean isEncrypted;
 
   @Option(
       names = "--tenants",
@@ -199,7 +202,11 @@ final class WorkloadOptions {
 
   String getBucket() {
     return requireNonNullElse(
-        bucket, "bench" + (isVersioned ? "-versioned" : "") + (hasTenants ? "-tenants" : ""));
+        bucket,
+        "bench"
+            + (isVersioned ? "-versioned" : "")
+            + (hasTenants ? "-tenants" : "")
+            + (isEncrypted ? "-encrypted" : ""));
   }
 
   /** Returns the segments of a user's prefix, or 0 without {@code --tenants}. */

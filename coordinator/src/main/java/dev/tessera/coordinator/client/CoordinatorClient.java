@@ -297,6 +297,11 @@ public final class CoordinatorClient {
                 .thenApply(CoordinatorRpc.Deadline::epochMillis));
   }
 
+  /** Like the next method, with this node as the actor. */
+  public CompletableFuture<?> executeCommand(Executor loop, Command command) {
+    return executeCommand(loop, command, "node=" + self.name());
+  }
+
   /** Executes {@code command}, then tries to bring the local copy up to its result. */
   CompletableFuture<CommandResult> executeCommand(Executor loop, Command command, String actor) {
     return callFrom(

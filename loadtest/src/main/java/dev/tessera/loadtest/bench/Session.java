@@ -63,6 +63,7 @@ public final class Session {
   private final PrintWriter progress;
   private final String bucket;
   private boolean isVersioned;
+  private boolean isEncrypted;
   private int tenantDepth;
   private int minSessionCount;
   private @Nullable Instant warmUpTime;
@@ -95,6 +96,11 @@ public final class Session {
   /** Makes {@link #runSteps} enable the bucket's versioning, and every data set check versions. */
   public void setVersioned(boolean isVersioned) {
     this.isVersioned = isVersioned;
+  }
+
+  /** Makes {@link #runSteps} set SSE-S3 as the bucket's default. */
+  public void setEncrypted(boolean isEncrypted) {
+    this.isEncrypted = isEncrypted;
   }
 
   /** Makes {@link #runSteps} enable the bucket's tenants, unless {@code depth} is 0. */
@@ -152,6 +158,14 @@ public final class Session {
             "PutBucketVersioning",
             "versioning=",
             "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>");
+      }
+      if (isEncrypted) {
+        configureBucket(
+            "PutBucketEncryption",
+            "encryption=",
+            "<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault>"
+                + "<SSEAlgorithm>AES256</SSEAlgorithm>"
+                + "</ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>");
       }
       if (tenantDepth > 0) {
         configureBucket(

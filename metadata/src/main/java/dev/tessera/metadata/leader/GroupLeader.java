@@ -244,7 +244,7 @@ public final class GroupLeader {
   }
 
   /** Writes the leader's own mutations. There are no statuses if the request has expired. */
-  private CompletableFuture<List<MutationStatus>> writeMutations(List<Mutation> mutations) {
+  public CompletableFuture<List<MutationStatus>> writeMutations(List<Mutation> mutations) {
     if (mutations.isEmpty()) {
       return completedFuture(List.of());
     }

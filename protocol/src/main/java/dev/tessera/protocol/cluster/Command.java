@@ -85,4 +85,11 @@ public sealed interface Command {
   /** See {@link BucketRegistry#finishCreation}. Needs wire version 3. */
   @Tag(13)
   record FinishCreation(String name, long id) implements Command {}
+
+  /**
+   * Changes {@link ClusterMap#masterKeyId} from {@code previousId} to {@code id}, unless it is that
+   * already. Needs wire version 4.
+   */
+  @Tag(94)
+  record ActivateMasterKey(int id, int previousId) implements Command {}
 }

@@ -4,7 +4,6 @@ import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.object.VersionId;
 import dev.tessera.protocol.object.WrappedKey;
-import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcMethod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +14,8 @@ public final class EncryptionRpc {
   public static final RpcMethod<ListRequest, KeyPage> LIST_OUTDATED_KEYS =
       RpcMethod.of(301, "listOutdatedKeys", ListRequest.class, KeyPage.class).onBulkLane();
 
-  /** Any of the mutations may have no effect, which only another listing shows. */
-  public static final RpcMethod<RewrapRequest, Empty> REWRAP_KEYS =
-      RpcMethod.of(302, "rewrapKeys", RewrapRequest.class, Empty.class).onBulkLane();
+  public static final RpcMethod<RewrapRequest, RewrapResult> REWRAP_KEYS =
+      RpcMethod.of(302, "rewrapKeys", RewrapRequest.class, RewrapResult.class).onBulkLane();
 
   private EncryptionRpc() {}
 
@@ -53,4 +51,7 @@ public final class EncryptionRpc {
   public record KeyPage(List<StoredKey> keys, int rowCount, Cursor next) {}
 
   public record RewrapRequest(int groupId, List<Mutation.RewrapKey> mutations) {}
+
+  /** Only another listing shows whether the other mutations are still needed. */
+  public record RewrapResult(int appliedCount) {}
 }
