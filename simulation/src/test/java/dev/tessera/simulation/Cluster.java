@@ -25,8 +25,6 @@ final class Cluster {
   private final Simulator simulator;
   private final SimulatedNetwork network;
   private final MeterRegistry metrics = new SimpleMeterRegistry();
-  private final int slotCount;
-  private final ReadLimits readLimits;
   private final List<StorageNode> storageNodes = new ArrayList<>();
   private final List<WitnessNode> witnesses = new ArrayList<>();
   private final List<GatewayNode> gateways = new ArrayList<>();
@@ -42,6 +40,9 @@ final class Cluster {
   private final BlobDisks blobDisks;
   private boolean hasBlobs;
   private long fleetDelayNanos;
+  private int slotCount;
+  private ReadLimits readLimits;
+  private int cacheScale = 1;
   private int poolSize;
   private int lastNodeId;
   private long mapVersion;
@@ -56,6 +57,18 @@ final class Cluster {
         slotCount == 4
             ? new ReadLimits(100, 100, ReadLimits.DEFAULT.partBytes())
             : ReadLimits.DEFAULT;
+  }
+
+  /** Gives the nodes that start afterwards caches that rarely evict, and few hash collisions. */
+  void useLargeCaches() {
+    cacheScale = 128;
+    slotCount = 1 << 17;
+    readLimits = ReadLimits.DEFAULT;
+  }
+
+  /** Returns the factor of the sizes of all caches. */
+  int getCacheScale() {
+    return cacheScale;
   }
 
   ReadLimits getReadLimits() {

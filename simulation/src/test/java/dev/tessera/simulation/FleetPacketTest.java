@@ -66,17 +66,17 @@ class FleetPacketTest {
 
     Counts counts = countPackets(48, /* poolSize= */ 0, REQUESTS_PER_MILLISECOND);
 
-    assertThat(counts.gatewayPackets()).isBetween(0.4, 0.55);
+    assertThat(counts.gatewayPackets()).isBetween(0.33, 0.43);
     assertThat(sumPackets(cluster.getBlobNodes())).isZero();
   }
 
   /** Each gateway serves 15,000 requests/s. */
   @ParameterizedTest
   @CsvSource({
-    "32, 0, 1.00, 0.90, 32",
-    "32, 8, 0.72, 0.28, 4",
-    "100, 0, 1.00, 0.86, 100",
-    "100, 8, 0.72, 0.18, 17",
+    "32, 0, 0.80, 0.90, 32",
+    "32, 8, 0.65, 0.28, 4",
+    "100, 0, 0.80, 0.86, 100",
+    "100, 8, 0.65, 0.18, 17",
   })
   void poolsReduceThePacketsOfStorageNodes(
       int gatewayCount,
@@ -191,7 +191,7 @@ class FleetPacketTest {
     } else if (percentile < 62) {
       long startMicros = simulator.getMicros();
       return objects
-          .putObject(key)
+          .putObject(key, /* modifiedMillis= */ 0)
           .thenRun(() -> putMicros.accept(simulator.getMicros() - startMicros));
     }
     return percentile == 62

@@ -98,8 +98,9 @@ final class GatewayNode extends Node {
     directory =
         new GroupDirectory(control, createClient(control), this::getMap, this::closeConnections);
     directory.start();
-    blobCache = new BlobCache(BLOB_CACHE_BYTES, Arena.ofAuto());
-    cache = new MetadataCache(CACHE_BYTES, blobCache, Arena.ofAuto(), cluster.getMetrics());
+    long cacheBytes = cluster.getCacheScale() * CACHE_BYTES;
+    blobCache = new BlobCache(Math.max(BLOB_CACHE_BYTES, 2 * cacheBytes), Arena.ofAuto());
+    cache = new MetadataCache(cacheBytes, blobCache, Arena.ofAuto(), cluster.getMetrics());
     BatchPolicy currentPolicy =
         new BatchPolicy() {
           @Override

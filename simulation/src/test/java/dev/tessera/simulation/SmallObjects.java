@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** PUTs and GETs of objects with one small blob, by the steps of the S3 operations. */
 record SmallObjects(MetadataClient metadata, BlobClient blobs) {
-  CompletableFuture<MutationResult> putObject(ObjectKey key) {
+  CompletableFuture<MutationResult> putObject(ObjectKey key, long modifiedMillis) {
     byte[] bytes = createContent(key);
     CompletableFuture<Content> stored =
         bytes.length <= metadata.getMaxInlineLength()
@@ -34,7 +34,8 @@ record SmallObjects(MetadataClient metadata, BlobClient blobs) {
                 .writeBlob(Unpooled.wrappedBuffer(bytes), key)
                 .thenApply(blob -> new Content(new byte[0], List.of(blob)));
     return stored.thenCompose(content -> {
-      ObjectSummary summary = new ObjectSummary(bytes.length, 0, "etag");
+      ObjectSummary summary =
+          new ObjectSummary(bytes.length, modifiedMillis, "0123456789abcdef".repeat(2));
       return metadata.writeMutation(
           new Mutation.PutObject(
               key,

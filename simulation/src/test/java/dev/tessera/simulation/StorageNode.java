@@ -79,7 +79,8 @@ final class StorageNode extends WitnessNode implements RaftHost {
                 readExecutor,
                 readExecutor,
                 readExecutor,
-                createRowCache(),
+                new ObjectRowCache(
+                    (long) cluster.getCacheScale() * ROW_CACHE_BYTES, Arena.ofAuto()),
                 cluster.getReadLimits(),
                 this::getMap,
                 wallClock,
