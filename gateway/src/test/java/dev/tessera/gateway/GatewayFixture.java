@@ -98,7 +98,8 @@ abstract class GatewayFixture {
                     () ->
                         CompletableFuture.runAsync(() -> accessKeys.putAll(keysAfterRefresh), loop),
                     events -> CompletableFuture.runAsync(() -> appendAuditEvents(events), loop),
-                    deletedKeys::get),
+                    deletedKeys::get,
+                    name -> name.startsWith("registered")),
             id -> {
               if (!keysAvailable) {
                 throw new RpcException(RpcException.Code.UNAVAILABLE, "The key set is outdated");

@@ -95,7 +95,8 @@ final class GatewayBackends {
         coordinator.createBucketRegistry(loop.scheduler()),
         () -> coordinator.refreshState(loop.scheduler()),
         events -> coordinator.appendAuditEvents(loop.scheduler(), events),
-        coordinator::findDeletedKey);
+        coordinator::findDeletedKey,
+        _ -> false);
   }
 
   private ClientFactory.Loop convertLoop(RpcLoop loop) {

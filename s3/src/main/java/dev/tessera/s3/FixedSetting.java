@@ -10,7 +10,6 @@ public enum FixedSetting {
   ACCELERATE("accelerate"),
   ACL("acl"),
   LOGGING("logging"),
-  NOTIFICATION("notification"),
   OWNERSHIP_CONTROLS("ownershipControls"),
   REPLICATION("replication"),
   REQUEST_PAYMENT("requestPayment"),

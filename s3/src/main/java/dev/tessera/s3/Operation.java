@@ -21,6 +21,8 @@ public enum Operation {
   GET_BUCKET_ENCRYPTION("GET", Target.BUCKET, "encryption", ""),
   PUT_BUCKET_ENCRYPTION("PUT", Target.BUCKET, "encryption", ""),
   DELETE_BUCKET_ENCRYPTION("DELETE", Target.BUCKET, "encryption", ""),
+  GET_BUCKET_NOTIFICATION_CONFIGURATION("GET", Target.BUCKET, "notification", ""),
+  PUT_BUCKET_NOTIFICATION_CONFIGURATION("PUT", Target.BUCKET, "notification", ""),
   GET_BUCKET_CORS("GET", Target.BUCKET, "cors", ""),
   PUT_BUCKET_CORS("PUT", Target.BUCKET, "cors", ""),
   DELETE_BUCKET_CORS("DELETE", Target.BUCKET, "cors", ""),

@@ -12,6 +12,7 @@ import dev.tessera.gateway.operation.bucket.PolicyOperations;
 import dev.tessera.gateway.operation.listing.ListObjectsOperation;
 import dev.tessera.gateway.operation.listing.UploadListing;
 import dev.tessera.gateway.operation.listing.VersionListing;
+import dev.tessera.gateway.operation.notification.NotificationOperations;
 import dev.tessera.gateway.operation.object.BatchDeletions;
 import dev.tessera.gateway.operation.object.Copies;
 import dev.tessera.gateway.operation.object.DeleteObjectOperation;
@@ -80,6 +81,7 @@ public final class Dispatcher implements RequestHandler {
   private final TokenService tokenService;
   private final TenantOperations tenants;
   private final EarlyQuotaCheck quotaCheck;
+  private final NotificationOperations notifications;
 
   /**
    * What operations need to know of the gateway's settings.
@@ -139,6 +141,13 @@ public final class Dispatcher implements RequestHandler {
     locks = new ObjectLocks(store, bucketSettings);
     tenants = new TenantOperations(store, bucketSettings, new TenantDepths(store.metadata()));
     quotaCheck = new EarlyQuotaCheck(store, tenants.depths());
+    notifications =
+        new NotificationOperations(
+            store,
+            bucketSettings,
+            new NotificationOperations.Webhooks(
+                backends.hasWebhook(), backends.refreshAccessKeys()),
+            settings.region);
     versionListing = new VersionListing(store);
     buckets = new BucketOperations(store, bucketSettings, backends.buckets(), settings.region);
     fixedSettings = new FixedSettings(store, buckets);
@@ -329,6 +338,8 @@ public final class Dispatcher implements RequestHandler {
       case GET_BUCKET_ENCRYPTION -> encryption.getConfiguration(request);
       case PUT_BUCKET_ENCRYPTION -> encryption.putConfiguration(request);
       case DELETE_BUCKET_ENCRYPTION -> encryption.deleteConfiguration(request);
+      case GET_BUCKET_NOTIFICATION_CONFIGURATION -> notifications.getConfiguration(request);
+      case PUT_BUCKET_NOTIFICATION_CONFIGURATION -> notifications.putConfiguration(request);
       case GET_BUCKET_CORS -> cors.getConfiguration(request);
       case PUT_BUCKET_CORS -> cors.putConfiguration(request);
       case DELETE_BUCKET_CORS -> cors.deleteConfiguration(request);

@@ -74,7 +74,8 @@ final class WarmUpBackends implements AutoCloseable {
             Map.of("getCachedBucket", _ -> bucket, "getFormerIds", _ -> List.of())),
         () -> completedFuture(true),
         _ -> completedFuture(true),
-        _ -> null);
+        _ -> null,
+        _ -> false);
   }
 
   @Override

@@ -22,6 +22,8 @@ import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.metadata.WitnessIdentity;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.protocol.notification.NotificationRule;
+import dev.tessera.protocol.notification.NotificationSettings;
 import dev.tessera.protocol.object.Content;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
@@ -48,7 +50,7 @@ public final class TestGroup implements GroupStateMachine.Listener {
   public long minWallClockMillis;
   int groupId = 1;
   int maxReadBytes;
-  boolean ordersTimes;
+  public boolean ordersTimes;
   boolean diskFull;
   boolean deletesWhenFull = true;
   private GroupStateMachine machine;
@@ -249,6 +251,24 @@ public final class TestGroup implements GroupStateMachine.Listener {
     return ((QueryResult.SettingsSegment)
             evaluate(new Query.GetSettings(KeyRange.ofBucket(BUCKET_ID))))
         .settings();
+  }
+
+  /** Sends all events of the bucket to each of {@code webhookNames}. */
+  public void enableEvents(String... webhookNames) {
+    List<NotificationRule> rules =
+        Stream.of(webhookNames)
+            .map(name ->
+                new NotificationRule(
+                    name,
+                    name,
+                    NotificationRule.Element.QUEUE,
+                    List.of(),
+                    -1,
+                    new byte[0],
+                    new byte[0]))
+            .toList();
+    changeSettings(settings ->
+        settings.withNotifications(new NotificationSettings("bucket", "region", rules)));
   }
 
   public void changeSettings(UnaryOperator<BucketSettings> change) {

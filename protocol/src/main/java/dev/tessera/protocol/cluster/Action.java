@@ -64,7 +64,9 @@ public enum Action {
       "GetBucketPublicAccessBlock", Scope.BUCKET_SUMMARY, Permission.NONE),
   PUT_BUCKET_PUBLIC_ACCESS_BLOCK("PutBucketPublicAccessBlock", Scope.BUCKET, Permission.ADMIN),
   GET_ENCRYPTION_CONFIGURATION("GetEncryptionConfiguration", Scope.BUCKET_SUMMARY, Permission.NONE),
-  PUT_ENCRYPTION_CONFIGURATION("PutEncryptionConfiguration", Scope.BUCKET, Permission.ADMIN);
+  PUT_ENCRYPTION_CONFIGURATION("PutEncryptionConfiguration", Scope.BUCKET, Permission.ADMIN),
+  GET_BUCKET_NOTIFICATION("GetBucketNotification", Scope.BUCKET, Permission.ADMIN),
+  PUT_BUCKET_NOTIFICATION("PutBucketNotification", Scope.BUCKET, Permission.ADMIN);
 
   /** What an action applies to, which decides the grants that can allow it. */
   public enum Scope {

@@ -2,6 +2,7 @@ package dev.tessera.protocol.cluster;
 
 import dev.tessera.rpc.WireVersions;
 import java.net.URI;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -20,6 +21,8 @@ public record Webhook(String name, String url, List<String> secrets, Limits limi
   /** Precedes the Base64 of a secret's bytes, as in the Standard Webhooks specification. */
   public static final String SECRET_PREFIX = "whsec_";
 
+  private static final int GENERATED_SECRET_BYTES = 32;
+
   /**
    * The limits of the delivery by each metadata group.
    *
@@ -33,6 +36,12 @@ public record Webhook(String name, String url, List<String> secrets, Limits limi
         new Limits(100, 8, 10_000_000, Duration.ofDays(3).toMillis());
     public static final Limits MAX =
         new Limits(1_000, 64, 1_000_000_000, Duration.ofDays(7).toMillis());
+  }
+
+  public static String generateSecret() {
+    byte[] key = new byte[GENERATED_SECRET_BYTES];
+    new SecureRandom().nextBytes(key);
+    return SECRET_PREFIX + Base64.getEncoder().encodeToString(key);
   }
 
   /** Returns the key of {@code secret}, or throws {@link IllegalArgumentException}. */

@@ -60,7 +60,6 @@ public record FixedSettings(Store store, BucketOperations buckets) {
                   " xsi:type=\"CanonicalUser\">" + ListingQuery.OWNER_DETAILS + "</Grantee>")
               .writeMarkup("<Permission>FULL_CONTROL</Permission></Grant></AccessControlList>");
       case LOGGING -> new XmlWriter("BucketLoggingStatus");
-      case NOTIFICATION -> new XmlWriter("NotificationConfiguration");
       case OWNERSHIP_CONTROLS ->
           new XmlWriter("OwnershipControls")
               .openElement("Rule")

@@ -31,6 +31,11 @@ public final class Authorizer {
     switch (operation) {
       case HEAD_BUCKET, GET_BUCKET_SETTING -> requireBucketAccess(request, head.bucket());
       case GET_BUCKET_ENCRYPTION -> requireEncryptionRead(request, head.bucket());
+      case GET_BUCKET_NOTIFICATION_CONFIGURATION -> {
+        if (!isAllowed(request, selectAction(operation, head), head.bucket(), "")) {
+          requireBucketAccess(request, head.bucket());
+        }
+      }
       case DELETE_OBJECTS -> requireAnyDeletion(request, head.bucket());
       default -> {
         Action action = selectAction(operation, head);
@@ -197,6 +202,8 @@ public final class Authorizer {
           Action.PUT_BUCKET_PUBLIC_ACCESS_BLOCK;
       case GET_BUCKET_ENCRYPTION -> Action.GET_ENCRYPTION_CONFIGURATION;
       case PUT_BUCKET_ENCRYPTION, DELETE_BUCKET_ENCRYPTION -> Action.PUT_ENCRYPTION_CONFIGURATION;
+      case GET_BUCKET_NOTIFICATION_CONFIGURATION -> Action.GET_BUCKET_NOTIFICATION;
+      case PUT_BUCKET_NOTIFICATION_CONFIGURATION -> Action.PUT_BUCKET_NOTIFICATION;
       case GET_BUCKET_CORS -> Action.GET_BUCKET_CORS;
       case PUT_BUCKET_CORS, DELETE_BUCKET_CORS -> Action.PUT_BUCKET_CORS;
       case HEAD_BUCKET, GET_BUCKET_SETTING, DELETE_OBJECTS, PREFLIGHT, ASSUME_ROLE ->

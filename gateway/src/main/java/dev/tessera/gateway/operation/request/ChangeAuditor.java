@@ -11,6 +11,7 @@ import dev.tessera.protocol.metadata.LifecycleRule;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.notification.NotificationSettings;
 import dev.tessera.protocol.object.ObjectLock;
 import dev.tessera.protocol.object.Retention;
 import dev.tessera.protocol.object.VersionId;
@@ -155,6 +156,7 @@ public final class ChangeAuditor {
   /** The rules can take hundreds of records, so only the request that sets them lists them. */
   private static String describeSettings(Request request, BucketSettings settings) {
     List<LifecycleRule> rules = settings.decodeRules();
+    NotificationSettings notifications = settings.notifications();
     return "versioning=%s lockEnabled=%s defaultRetention=%s %s"
             .formatted(
                 settings.versioning(),
@@ -163,6 +165,9 @@ public final class ChangeAuditor {
                 request.operation == Operation.PUT_BUCKET_LIFECYCLE_CONFIGURATION || rules.isEmpty()
                     ? "lifecycleRules=" + rules
                     : "lifecycleRuleCount=" + rules.size())
-        + (settings.tenants() == null ? "" : " tenants=" + settings.tenants());
+        + (settings.tenants() == null ? "" : " tenants=" + settings.tenants())
+        + (request.operation == Operation.PUT_BUCKET_NOTIFICATION_CONFIGURATION
+            ? " notificationRules=" + (notifications == null ? List.of() : notifications.rules())
+            : "");
   }
 }

@@ -153,12 +153,13 @@ public abstract class WriteOperation extends BucketOperation implements WriteLis
 
   private void sendMutation() {
     state = State.COMMITTING;
-    Mutation sent =
+    Mutation guarded =
         guardVersions(
             store
                 .buckets()
                 .getRecreationDates()
                 .markDateConflict(requireNonNull(bucket), createMutation(requireNonNull(key))));
+    Mutation sent = EventMarks.markMutation(store, request, guarded);
     mutation = sent;
     Invocation invocation =
         store.retries().findInvocation(request, sent, target.qualifier(), getCopySourceVersionId());
