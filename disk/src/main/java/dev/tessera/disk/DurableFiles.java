@@ -52,13 +52,25 @@ public final class DurableFiles {
    */
   public static void replaceFile(Path file, byte[] content, FileAttribute<?>... attributes)
       throws IOException {
-    Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
+    Path temporary = getTemporaryPath(file);
     Files.deleteIfExists(temporary);
     try (FileChannel channel = FileChannel.open(temporary, Set.of(CREATE_NEW, WRITE), attributes)) {
       writeFully(channel, ByteBuffer.wrap(content), 0);
       channel.force(false);
     }
     renamePath(temporary, file);
+  }
+
+  /** Deletes {@code file} and the temporary file of {@link #replaceFile}, if they exist. */
+  public static void deleteFile(Path file) throws IOException {
+    boolean hadTemporary = Files.deleteIfExists(getTemporaryPath(file));
+    if (Files.deleteIfExists(file) || hadTemporary) {
+      syncPath(getParent(file));
+    }
+  }
+
+  private static Path getTemporaryPath(Path file) {
+    return file.resolveSibling(file.getFileName() + ".tmp");
   }
 
   /** Renames a file or directory within its parent directory. */

@@ -54,7 +54,19 @@ public final class Units {
           parse(
               text,
               "500ms, 60s or 30m",
-              Map.of("", 1000L, "ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L)));
+              Map.of(
+                  "",
+                  1000L,
+                  "ms",
+                  1L,
+                  "s",
+                  1000L,
+                  "m",
+                  60_000L,
+                  "h",
+                  3_600_000L,
+                  "d",
+                  86_400_000L)));
     }
   }
 

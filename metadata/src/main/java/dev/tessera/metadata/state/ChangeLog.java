@@ -70,6 +70,30 @@ public record ChangeLog(long startIndex, long endIndex, long weight) {
     return new ChangeLog(newStartIndex, endIndex + 1, newWeight);
   }
 
+  /** Drops the rows before {@code beforeIndex}, except for the last one, where a replay starts. */
+  ChangeLog trimRecords(long beforeIndex, KeyValueView view, WriteSet changes) {
+    long newStartIndex = Math.min(beforeIndex, endIndex - 1);
+    if (newStartIndex <= startIndex) {
+      return this;
+    }
+    RowKeys.RowRange rows = RowKeys.getNumberedRows(RowKeys.CHANGE_LOG, startIndex, newStartIndex);
+    long newWeight = weight;
+    try (KeyValueView.Cursor cursor = rows.openCursor(view)) {
+      for (; cursor.isValid(); cursor.next()) {
+        newWeight -= getWeight(CODEC.decode(cursor.getValue()));
+      }
+    }
+    changes.deleteRange(rows.start(), rows.end());
+    return new ChangeLog(newStartIndex, endIndex, newWeight);
+  }
+
+  /** Returns whether {@link #trimRecords} would keep hashes from before {@code beforeIndex}. */
+  public boolean keepsHashes(long beforeIndex, KeyValueView view) {
+    return endIndex <= beforeIndex
+        && readPage(view, endIndex - 1, endIndex).records().stream()
+            .anyMatch(last -> last.hashes().length > 0);
+  }
+
   /** Returns the newest records from {@code fromIndex} to before {@code beforeIndex}. */
   public ChangeLogPage readPage(KeyValueView view, long fromIndex, long beforeIndex) {
     long pageEnd = Math.min(beforeIndex, endIndex);

@@ -73,6 +73,22 @@ public record DateHistory(
         : this;
   }
 
+  /**
+   * Extends the lost dates from before {@code beforeMillis} to whole buckets, because their ranges
+   * may name removed keys. That only makes some more objects of those seconds count as modified.
+   */
+  DateHistory widenLostDates(long beforeMillis) {
+    return new DateHistory(
+        deletedMillis,
+        lostDates.stream()
+            .map(dates -> dates.startMillis() < beforeMillis ? dates.widenToBuckets() : dates)
+            .distinct()
+            .toList(),
+        jumpStartMillis,
+        jumpEndMillis,
+        lagMillis);
+  }
+
   /** Adds {@code added}, and keeps only the lost dates that overlap one of {@code ranges}. */
   DateHistory mergeLostDates(List<LostDates> added, List<KeyRange> ranges) {
     return new DateHistory(

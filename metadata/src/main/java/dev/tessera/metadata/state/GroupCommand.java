@@ -11,6 +11,7 @@ import dev.tessera.rpc.Codec;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of a group's Raft log. */
 public sealed interface GroupCommand {
@@ -195,9 +196,18 @@ public sealed interface GroupCommand {
   @Tag(9)
   record FinishMove(long number) implements GroupCommand {}
 
-  /** Clears {@code range} for an incoming move. */
+  /**
+   * Clears {@code range} for an incoming move.
+   *
+   * @param erasure null before wire version 4
+   */
   @Tag(10)
-  record BeginImport(MoveState.MoveId id, KeyRange range) implements GroupCommand {}
+  record BeginImport(MoveState.MoveId id, KeyRange range, ErasureRow.@Nullable Origin erasure)
+      implements GroupCommand {
+    public BeginImport(MoveState.MoveId id, KeyRange range) {
+      this(id, range, null);
+    }
+  }
 
   /** Stores one chunk of an incoming move. Chunks apply once each, in order. */
   @Tag(11)
@@ -254,4 +264,24 @@ public sealed interface GroupCommand {
    */
   @Tag(50)
   record MarkCounted(int epoch, KeyRange range) implements GroupCommand {}
+
+  /**
+   * Starts an {@link ErasureRow.Pass}, unless the group's last imports are no longer {@code
+   * imports}. Needs wire version 4.
+   */
+  @Tag(100)
+  record StartErasure(long cutoffMillis, long boundariesMillis, List<MoveState.MoveId> imports)
+      implements GroupCommand {}
+
+  /**
+   * Ends the pass with {@code cutoffMillis} under the same condition, and removes the remaining
+   * rows from before it. Needs wire version 4.
+   */
+  @Tag(101)
+  record FinishErasure(long cutoffMillis, long cleanedBeforeMillis, List<MoveState.MoveId> imports)
+      implements GroupCommand {}
+
+  /** Removes the rows of a bucket that the coordinators have deleted. Needs wire version 4. */
+  @Tag(102)
+  record EraseBucket(long bucketId) implements GroupCommand {}
 }

@@ -49,6 +49,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   private final ObjectRowCache rowCache;
   private volatile CacheGeneration cachedRows;
   private volatile long outvotedVersion;
+  private volatile long cleanedBeforeMillis;
 
   /** Creates a state machine that encodes the segments of a move inside {@link #apply}. */
   public GroupStateMachine(Listener listener, ObjectRowCache rowCache) {
@@ -77,6 +78,11 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   /** Returns the last version at which an outvoted replica may have served wrong rows, or 0. */
   public long getOutvotedVersion() {
     return outvotedVersion;
+  }
+
+  @Override
+  public long getCleanedBeforeMillis() {
+    return cleanedBeforeMillis;
   }
 
   public RangeExporter getExporter() {
@@ -130,6 +136,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     callTable.restore(newStore);
     byte[] outvotedRow = newStore.get(RowKeys.OUTVOTED_VERSION);
     outvotedVersion = outvotedRow == null ? 0 : ByteBuffer.wrap(outvotedRow).getLong();
+    cleanedBeforeMillis = ErasureRow.readFrom(newStore).cleanedBeforeMillis();
     GroupState restored = GroupState.readFrom(newStore);
     cachedRows = rowCache.startGeneration(restored.version());
     listener.onRestored(restored);
@@ -175,6 +182,10 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
       cachedRows.close();
       current.write(placedChanges, index);
       cachedRows = rowCache.startGeneration(result.state().version());
+    }
+    if (command instanceof GroupCommand.FinishErasure
+        || command instanceof GroupCommand.BeginImport) {
+      cleanedBeforeMillis = ErasureRow.readFrom(current).cleanedBeforeMillis();
     }
     exporter.finishEntry(command, result, current);
     listener.onCommandApplied(index, term, command, result);

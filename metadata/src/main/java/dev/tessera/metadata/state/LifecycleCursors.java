@@ -42,6 +42,18 @@ public final class LifecycleCursors {
     return cursorsById;
   }
 
+  /**
+   * Removes the unfinished scans that started before {@code beforeMillis}, whose keys may be gone.
+   */
+  static void removeCursorsBefore(long beforeMillis, KeyValueView view, WriteSet changes) {
+    readCursors(view)
+        .forEach((bucketId, cursor) -> {
+          if (cursor.position() != null && cursor.startMillis() < beforeMillis) {
+            changes.delete(RowKeys.getNumberedRow(RowKeys.LIFECYCLE_CURSORS, bucketId));
+          }
+        });
+  }
+
   static void saveRows(GroupCommand.SaveLifecycleCursors command, WriteSet changes) {
     for (Change change : command.changes()) {
       byte[] row = RowKeys.getNumberedRow(RowKeys.LIFECYCLE_CURSORS, change.bucketId());

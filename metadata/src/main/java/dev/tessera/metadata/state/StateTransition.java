@@ -111,6 +111,11 @@ final class StateTransition {
       case GroupCommand.BeginImport begin -> accepted = beginImport(begin);
       case GroupCommand.ImportChunk chunk -> accepted = importChunk(chunk);
       case GroupCommand.ReadRange _ -> {}
+      case GroupCommand.StartErasure start ->
+          accepted = ErasureRow.startPass(start, initialState, view, changes);
+      case GroupCommand.FinishErasure finish -> accepted = finishErasure(finish);
+      case GroupCommand.EraseBucket erase ->
+          accepted = DeletedBuckets.eraseRows(erase.bucketId(), initialState, view, changes);
       case GroupCommand.ExportSegment segment -> accepted = moves.isCopying(segment.id().number());
       case GroupCommand.KeepRanges keep -> KeptRanges.saveRow(keep, changes);
       case GroupCommand.MarkCounted mark -> {
@@ -423,6 +428,18 @@ final class StateTransition {
     return OwnedRanges.addRange(ranges, incoming.range(), version);
   }
 
+  private boolean finishErasure(GroupCommand.FinishErasure finish) {
+    ErasureRow.Pass pass = ErasureRow.finishPass(finish, initialState, view, changes);
+    if (pass != null) {
+      changeLog = changeLog.trimRecords(pass.changeLogEndIndex(), view, changes);
+      dates = dates.widenLostDates(finish.cleanedBeforeMillis());
+      // Otherwise only a batch drops expired results, and an idle group has none.
+      history.saveBatch(version, clockMillis, changes);
+      retries.saveBatch(version, clockMillis, changes);
+    }
+    return pass != null;
+  }
+
   private boolean startMove(GroupCommand.StartMove start, long index) {
     if (moves.outgoing() != null || start.range().isEmpty() || !record.ownsRange(start.range())) {
       return false;
@@ -455,6 +472,7 @@ final class StateTransition {
     moves = moves.markSeen(begin.id()).withIncoming(new Incoming(begin.id(), begin.range(), 0));
     RangeRows.clearRange(begin.range(), view, changes);
     TenantRows.beginImport(begin.range(), view, changes);
+    ErasureRow.beginImport(begin.erasure(), view, changes);
     return true;
   }
 

@@ -1,5 +1,6 @@
 package dev.tessera.protocol.cluster;
 
+import dev.tessera.protocol.metadata.CallRetention;
 import dev.tessera.rpc.WireVersions;
 import java.time.Duration;
 
@@ -22,8 +23,17 @@ public record ErasureState(
   public static final ErasureState INITIAL =
       new ErasureState(Duration.ofDays(30).toMillis(), 0, 0, 0);
 
+  /**
+   * 6 hours. A call's row names its key, and stays for up to 1.5 times {@link CallRetention}. It
+   * cannot go earlier, because a retry could then apply twice.
+   */
+  public static final long MIN_DEADLINE_MILLIS = CallRetention.MILLIS * 72 / 7;
+
+  public static final long MAX_DEADLINE_MILLIS = Duration.ofDays(3650).toMillis();
+
   private static final int PERIODS_PER_DEADLINE = 30;
   private static final int MIN_PERIODS_PER_DEADLINE = 4;
+  private static final int AUDITS_PER_DEADLINE = 3;
 
   /** A short deadline keeps this period while it can, because each period rewrites all metadata. */
   private static final long PREFERRED_MIN_PERIOD_MILLIS = Duration.ofHours(6).toMillis();
@@ -41,6 +51,11 @@ public record ErasureState(
    */
   public long computeRetentionMillis() {
     return deadlineMillis - 2 * computePeriodMillis();
+  }
+
+  /** Returns the interval between two comparisons of all blobs with their references. */
+  public long computeAuditPeriodMillis() {
+    return deadlineMillis / AUDITS_PER_DEADLINE;
   }
 
   /** Returns the time up to which a pass at {@code nowMillis} erases. It rises once a period. */

@@ -94,6 +94,16 @@ public record BucketSettings(
         notifications);
   }
 
+  /** Returns whether a lifecycle or notification rule exists, which may name keys. */
+  public boolean hasPrefixes() {
+    return encodedRules.length > 0 || notifications != null;
+  }
+
+  /** Returns a later revision, without such rules. */
+  public BucketSettings withoutPrefixes() {
+    return withRules(List.of()).withNotifications(null);
+  }
+
   /** Returns the next revision, with {@code newTenants}. */
   public BucketSettings withTenants(TenantSettings newTenants) {
     return new BucketSettings(

@@ -35,6 +35,21 @@ public record LostDates(KeyRange range, long startMillis, long endMillis) {
     return marked;
   }
 
+  /** Returns these dates for all of each bucket that {@link #range} has a part of. */
+  public LostDates widenToBuckets() {
+    return new LostDates(
+        new KeyRange(findBucket(range.start()).start(), findBucket(range.end()).end()),
+        startMillis,
+        endMillis);
+  }
+
+  /** Returns an empty range for a position that is not inside a bucket. */
+  private static KeyRange findBucket(ObjectKey position) {
+    return position.bytes().length > ObjectKey.BUCKET_ID_LENGTH
+        ? KeyRange.ofBucket(position.getBucketId())
+        : new KeyRange(position, position);
+  }
+
   public boolean containsSecond(long dateSeconds) {
     return startMillis / 1_000 <= dateSeconds && dateSeconds <= endMillis / 1_000;
   }

@@ -1,7 +1,5 @@
 package dev.tessera.raft.jraft;
 
-import static java.util.Objects.requireNonNull;
-
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import dev.tessera.disk.DurableFiles;
 import dev.tessera.disk.RecordFormat;
@@ -109,8 +107,7 @@ final class ReplicaEraser {
     if (Math.max(progress.erasedBeforeMillis, progress.targetMillis) > maxMillis) {
       // A deletion needs no free space.
       progress = new Progress(Math.min(progress.erasedBeforeMillis, maxMillis), 0, null);
-      Files.deleteIfExists(file);
-      DurableFiles.syncPath(requireNonNull(file.getParent()));
+      DurableFiles.deleteFile(file);
     }
   }
 

@@ -4,13 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.metadata.leader.term.GroupCaller;
 import dev.tessera.metadata.leader.term.LeaderTerm;
+import dev.tessera.metadata.state.ErasureRow;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.MoveState;
 import dev.tessera.metadata.state.RangeExport;
 import dev.tessera.metadata.state.RangeExport.Segment;
+import dev.tessera.protocol.cluster.ErasureState;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -82,16 +85,25 @@ final class RangeCopy {
     this.sender = new ChunkSender(term, destination, this::getPace);
   }
 
+  private CompletableFuture<Optional<ErasureRow.Origin>> readErasureOrigin() {
+    ErasureState cluster = term.getNode().clusterMap().get().erasure();
+    return cluster == null
+        ? completedFuture(Optional.empty())
+        : term.readSnapshot(view -> Optional.of(ErasureRow.readFrom(view).toOrigin(cluster)));
+  }
+
   /** Completes when only the tail remains, and fails if the copy cannot catch up. */
   CompletableFuture<Empty> copyInBackground() {
     term.getExporter().prepareSending(id);
     long startMillis = term.getMillis();
     enqueued =
-        destination
-            .callLeader(
-                MoveRpc.IMPORT,
-                new MoveRpc.ImportRequest(
-                    move.destinationGroupId(), new GroupCommand.BeginImport(id, move.range())))
+        readErasureOrigin()
+            .thenCompose(origin ->
+                destination.callLeader(
+                    MoveRpc.IMPORT,
+                    new MoveRpc.ImportRequest(
+                        move.destinationGroupId(),
+                        new GroupCommand.BeginImport(id, move.range(), origin.orElse(null)))))
             .thenRun(() -> sender.recordCall(term.getMillis() - startMillis));
     imported = enqueued;
     proposeSegment(/* isFirst= */ true);

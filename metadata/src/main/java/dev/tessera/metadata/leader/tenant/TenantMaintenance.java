@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.leader.epoch.EpochSupervisor;
+import dev.tessera.metadata.leader.move.BoundaryMover;
 import dev.tessera.metadata.leader.move.RangeMover;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.state.GroupCommand;
@@ -14,8 +15,6 @@ import dev.tessera.metadata.state.tenant.TenantRows;
 import dev.tessera.metadata.state.tenant.TenantScan;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.metadata.EpochRecord;
-import dev.tessera.protocol.metadata.GroupSurvey;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
@@ -45,7 +44,6 @@ public final class TenantMaintenance {
   private static final long ROUND_PERIOD_MILLIS = 5_000;
 
   private static final long MAX_PURGE_PERIOD_MILLIS = 3_600_000;
-  private static final long SURVEY_TIMEOUT_MILLIS = 500;
 
   /** A bucket with tenants, of which the group owns a part. */
   private record OwnedBucket(long id, TenantSettings settings, boolean isCounted) {}
@@ -63,8 +61,7 @@ public final class TenantMaintenance {
   private record PurgeScan(ObjectKey position, long beforeMillis) {}
 
   private final LeaderTerm term;
-  private final RangeMover mover;
-  private final EpochSupervisor epochs;
+  private final BoundaryMover boundaries;
   private final Function<List<Mutation>, CompletableFuture<List<MutationStatus>>> writer;
 
   /** The buckets that may need a step. They take turns. */
@@ -81,8 +78,7 @@ public final class TenantMaintenance {
       EpochSupervisor epochs,
       Function<List<Mutation>, CompletableFuture<List<MutationStatus>>> writer) {
     this.term = term;
-    this.mover = mover;
-    this.epochs = epochs;
+    this.boundaries = new BoundaryMover(term, mover, epochs);
     this.writer = writer;
   }
 
@@ -249,39 +245,19 @@ public final class TenantMaintenance {
       return;
     }
     isReuniting = true;
-    CompletableFuture<Empty> joined =
-        hasRangeBefore(term.getState().record(), part)
-            ? epochs.changeEpoch("it joins the ranges of a tenant")
-            : moveToPreviousOwner(part);
-    joined.whenComplete((_, failure) -> {
-      if (failure != null) {
-        term.logFailure("The move of a divided tenant", Futures.unwrap(failure));
-      }
-      // Neighbors that fail because of each other's moves must not retry in step.
-      term.schedule(
-          term.getNode().random().nextLong(IDLE_DELAY_MILLIS),
-          () -> {
-            isReuniting = false;
-            pendingBucketIds.add(part.start().getBucketId());
-          });
-    });
-  }
-
-  private CompletableFuture<Empty> moveToPreviousOwner(KeyRange part) {
-    return GroupSurvey.describeGroups(
-            term::call,
-            term.getNode().clusterMap().get().groups().stream()
-                .flatMap(group -> group.replicas().stream()),
-            SURVEY_TIMEOUT_MILLIS)
-        .thenCompose(statuses ->
-            statuses.stream()
-                .filter(status -> status.leading() && hasRangeBefore(status.record(), part))
-                .findFirst()
-                .map(owner -> mover.moveRange(part, owner.groupId(), /* isUrgent= */ false))
-                .orElse(completedFuture(Empty.INSTANCE)));
-  }
-
-  private static boolean hasRangeBefore(EpochRecord record, KeyRange part) {
-    return record.ranges().stream().anyMatch(owned -> owned.range().end().equals(part.start()));
+    boundaries
+        .joinPreviousRange(part)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            term.logFailure("The move of a divided tenant", Futures.unwrap(failure));
+          }
+          // Neighbors that fail because of each other's moves must not retry in step.
+          term.schedule(
+              term.getNode().random().nextLong(IDLE_DELAY_MILLIS),
+              () -> {
+                isReuniting = false;
+                pendingBucketIds.add(part.start().getBucketId());
+              });
+        });
   }
 }

@@ -51,6 +51,9 @@ public final class RowKeys {
   /** The buckets that an operator has split. */
   public static final byte KEPT_RANGES = 'M';
 
+  /** Its only row is the {@code ErasureRow}. */
+  public static final byte ERASURE = 'Y';
+
   /** Current objects. */
   private static final byte OBJECTS = 'O';
 

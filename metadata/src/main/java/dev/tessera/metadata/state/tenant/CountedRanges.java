@@ -44,15 +44,28 @@ public record CountedRanges(List<KeyRange> ranges) {
   }
 
   static void removeRange(KeyRange range, KeyValueView view, WriteSet changes) {
-    RowKeys.getBucketRows(TenantRows.COUNTED_RANGES, range)
+    removeRanges(range, List.of(range), view, changes);
+  }
+
+  private static void removeRanges(
+      KeyRange buckets, List<KeyRange> removed, KeyValueView view, WriteSet changes) {
+    RowKeys.getBucketRows(TenantRows.COUNTED_RANGES, buckets)
         .forEachRow(
             view,
             (row, value) ->
                 saveRanges(
                     ByteBuffer.wrap(row).getLong(1),
-                    KeyRange.subtractAll(CODEC.decode(value).ranges, List.of(range)),
+                    KeyRange.subtractAll(CODEC.decode(value).ranges, removed),
                     List.of(),
                     changes));
+  }
+
+  /**
+   * Forgets what lies outside {@code ownedRanges}, and with it the boundaries of earlier epochs.
+   */
+  public static void retainRanges(List<KeyRange> ownedRanges, KeyValueView view, WriteSet changes) {
+    removeRanges(
+        KeyRange.ALL, KeyRange.subtractAll(List.of(KeyRange.ALL), ownedRanges), view, changes);
   }
 
   List<KeyRange> listUncountedParts(KeyRange range) {

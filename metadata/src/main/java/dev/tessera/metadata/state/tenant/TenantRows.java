@@ -59,7 +59,12 @@ public final class TenantRows {
         getTenantRows(range));
   }
 
-  /** Removes the rows of a range that the group does not own. */
+  /** Returns whether a tenant in {@code range} has counters or a quota. */
+  public static boolean hasRows(KeyRange range, KeyValueView view) {
+    return getTenantRows(range).hasRows(view) || getQuotaRows(range).hasRows(view);
+  }
+
+  /** Removes the rows of a range that the group does not own, or of a deleted bucket. */
   public static void clearRange(KeyRange range, KeyValueView view, WriteSet changes) {
     deleteRows(RowKeys.getEscapedRows(QUOTAS, range), view, changes);
     deleteDerivedRows(range, view, changes);
