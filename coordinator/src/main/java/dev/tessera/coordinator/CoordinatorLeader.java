@@ -302,6 +302,7 @@ final class CoordinatorLeader {
       case Command.PutGrant put -> AccessKeyCommands.putGrant(state, put.keyId(), put.grant());
       case Command.RevokeGrants revoke -> AccessKeyCommands.revokeGrants(state, revoke);
       case Command.DeleteAccessKey delete -> AccessKeyCommands.deleteKey(state, delete.keyId());
+      case Command.ChangeWebhook change -> WebhookCommands.changeWebhook(state, change);
       case Command.SetDraining(int nodeId, boolean draining) ->
           setDraining(state, nodeId, draining);
       case Command.ActivateMasterKey activate ->

@@ -96,7 +96,7 @@ final class GatewayBackends {
         () -> coordinator.refreshState(loop.scheduler()),
         events -> coordinator.appendAuditEvents(loop.scheduler(), events),
         coordinator::findDeletedKey,
-        _ -> false);
+        name -> coordinator.findWebhook(name) != null);
   }
 
   private ClientFactory.Loop convertLoop(RpcLoop loop) {

@@ -20,6 +20,7 @@ import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.NodeReport;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.protocol.cluster.TicketKeys;
+import dev.tessera.protocol.cluster.Webhook;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.Futures;
@@ -208,6 +209,11 @@ public final class CoordinatorClient {
   /** Returns the locally known key. Authorize with it only while {@link #isKeySetCurrent}. */
   public @Nullable AccessKey getAccessKey(String id) {
     return sync.getPendingRevocations().findKey(local.getState(), id);
+  }
+
+  /** Returns the locally known webhook. */
+  public @Nullable Webhook findWebhook(String name) {
+    return local.getState().webhooks().get(name);
   }
 
   /** Returns a recently deleted key, without grants. It must authorize nothing. */

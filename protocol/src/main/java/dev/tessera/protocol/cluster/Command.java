@@ -87,6 +87,16 @@ public sealed interface Command {
   record FinishCreation(String name, long id) implements Command {}
 
   /**
+   * Adds, replaces or removes a webhook, if it still equals {@code expected}. Needs wire version 4.
+   *
+   * @param expected null to add it
+   * @param webhook null to remove it
+   */
+  @Tag(107)
+  record ChangeWebhook(String name, @Nullable Webhook expected, @Nullable Webhook webhook)
+      implements Command {}
+
+  /**
    * Changes {@link ClusterMap#masterKeyId} from {@code previousId} to {@code id}, unless it is that
    * already. Needs wire version 4.
    */
