@@ -38,6 +38,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node_name }} is unreachable from other nodes, has a slow or full disk, or cannot serve. Run 'tessera status' for the next step."
+      - alert: TesseraDiskFaulty
+        expr: tessera_blob_disk_faulty > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk {{ $labels.disk }} of {{ $labels.instance }} is slow, hung, failed, missing or refused. Run 'tessera disk list' for the reason."
       - alert: TesseraDiskStalls
         expr: tessera_raft_log_sync_seconds_max > 0.3
         for: 10m

@@ -11,17 +11,16 @@ import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.protocol.blob.LocalBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
-import dev.tessera.rpc.Futures;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -30,33 +29,24 @@ import org.jspecify.annotations.Nullable;
  * this node is asked for it again while it leads the key's group.
  */
 final class AttachmentReader implements LocalBlobs {
-  /**
-   * The other refills of a batch wait this long at most. While a read is overdue, no batch waits.
-   */
-  private static final long MAX_DISK_WAIT_MILLIS = 3;
-
-  /** Bounds the queue of the pool, and so the heap of the responses that wait for it. */
+  /** Bounds the queue of a disk, and so the heap of the responses that wait for it. */
   private static final int MAX_PENDING_READ_COUNT = 1_024;
 
   private final Peers peers;
-  private final BlobStore store;
+  private final DiskSet disks;
   private final BlobCache cache;
-  private final Executor pool;
-  private final DiskWaitTimer diskWaits;
-  private final AtomicInteger pendingCount = new AtomicInteger();
+
   private final Counter cacheCounter;
   private final Counter diskCounter;
   private volatile OwnVolumes ownVolumes = new OwnVolumes(-1, Set.of());
 
   private record OwnVolumes(long mapVersion, Set<Integer> volumeIds) {}
 
-  AttachmentReader(
-      Peers peers, BlobStore store, BlobCache cache, Executor pool, MeterRegistry metrics) {
+  AttachmentReader(Peers peers, DiskSet disks, BlobCache cache, MeterRegistry metrics) {
     this.peers = peers;
-    this.store = store;
+    this.disks = disks;
     this.cache = cache;
-    this.pool = pool;
-    diskWaits = new DiskWaitTimer(peers.scheduler(), MAX_DISK_WAIT_MILLIS);
+
     cacheCounter = metrics.counter("tessera.blob.reads", "source", "cache");
     diskCounter = metrics.counter("tessera.blob.reads", "source", "disk");
   }
@@ -64,41 +54,47 @@ final class AttachmentReader implements LocalBlobs {
   @Override
   public CompletableFuture<List<@Nullable AttachedBlob>> readBlobs(List<BlobRef> blobs) {
     AtomicReferenceArray<@Nullable AttachedBlob> results = new AtomicReferenceArray<>(blobs.size());
-    List<Integer> missIndexes = new ArrayList<>();
+    Map<DiskService, List<Integer>> missIndexesByService = new HashMap<>(2);
     Set<Integer> volumeIds = getOwnVolumeIds();
     int hitCount = 0;
     for (int index = 0; index < blobs.size(); index++) {
       BlobRef blob = blobs.get(index);
       if (volumeIds.contains(blob.volumeId())) {
         AttachedBlob cached = readCache(blob);
-        if (cached == null) {
-          missIndexes.add(index);
-        } else {
+        if (cached != null) {
           results.setPlain(index, cached);
           hitCount++;
+        } else {
+          DiskService service = disks.findService(blob.volumeId());
+          if (service != null) {
+            missIndexesByService.computeIfAbsent(service, _ -> new ArrayList<>()).add(index);
+          }
         }
       }
     }
     cacheCounter.increment(hitCount);
-    if (missIndexes.isEmpty()
-        || diskWaits.hasOverdueRead()
-        || pendingCount.get() >= MAX_PENDING_READ_COUNT) {
+    if (missIndexesByService.isEmpty()) {
       return completedFuture(copyResults(results));
     }
-    List<CompletableFuture<?>> tasks = new ArrayList<>();
-    for (int start = 0; start < missIndexes.size(); start += ReadHandler.RANGES_PER_TASK) {
-      List<Integer> part =
-          missIndexes.subList(
-              start, Math.min(missIndexes.size(), start + ReadHandler.RANGES_PER_TASK));
-      Runnable readPart =
-          () -> part.forEach(index -> results.set(index, readDisk(blobs.get(index))));
-      pendingCount.addAndGet(part.size());
-      tasks.add(
-          Futures.startOperation(() -> CompletableFuture.runAsync(readPart, pool))
-              .whenComplete((_, _) -> pendingCount.addAndGet(-part.size())));
-    }
-    return diskWaits
-        .awaitRead(CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new)))
+    List<CompletableFuture<?>> waits = new ArrayList<>(1);
+    missIndexesByService.forEach((service, indexes) -> {
+      DiskReader reader = service.getAttachmentReader();
+      // While a read of a disk is overdue, no batch waits for that disk.
+      if (!reader.getWaits().hasOverdueRead()
+          && reader.getPendingCount() < MAX_PENDING_READ_COUNT) {
+        waits.add(
+            reader
+                .getWaits()
+                .awaitRead(
+                    reader.submitReads(
+                        indexes,
+                        0,
+                        (store, index) -> results.set(index, readDisk(store, blobs.get(index))))));
+      }
+    });
+    return (waits.size() == 1
+            ? waits.getFirst()
+            : CompletableFuture.allOf(waits.toArray(CompletableFuture<?>[]::new)))
         .thenApply(_ -> copyResults(results));
   }
 
@@ -110,7 +106,7 @@ final class AttachmentReader implements LocalBlobs {
     return cache.get(blob, 0, ByteBuffer.wrap(encoded)) ? new AttachedBlob(blob, encoded) : null;
   }
 
-  private @Nullable AttachedBlob readDisk(BlobRef blob) {
+  private @Nullable AttachedBlob readDisk(BlobStore store, BlobRef blob) {
     byte[] encoded = new byte[BlobRange.computeEncodedLength(blob.length())];
     diskCounter.increment();
     if (store.readRange(BlobRange.ofBlob(blob), ByteBuffer.wrap(encoded)) != ReadStatus.FOUND) {

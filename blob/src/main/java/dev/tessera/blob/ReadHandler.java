@@ -1,19 +1,15 @@
 package dev.tessera.blob;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.tessera.blob.store.BlobStore;
 import dev.tessera.cache.BlobCache;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
 import dev.tessera.protocol.blob.BlobRpc.ReadResult;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
-import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RawPayload;
 import dev.tessera.rpc.RpcException;
-import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -22,41 +18,33 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * Serves reads of one size class: from the cache on the event loop, and otherwise from the disk on
- * a pool, several ranges of a request at a time.
+ * Serves reads of one size class: from the cache on the event loop, and otherwise from the disk of
+ * each range's volume. A range that is not there may still be on the volume's former disk.
  */
 final class ReadHandler {
-  private static final long MAX_PENDING_BYTES = 96 << 20;
-
-  /** Trades the cost of waking a thread against waiting for the disk in sequence. */
-  static final int RANGES_PER_TASK = 8;
-
-  /** Below the time after which a gateway hedges a read. */
-  private static final long MAX_DISK_WAIT_MILLIS = 15;
-
-  private final DiskWaitTimer diskWaits;
-  private final BlobStore store;
+  private final DiskSet disks;
+  private final boolean small;
   private final BlobCache cache;
-  private final Executor pool;
   private final Counter cacheCounter;
   private final Counter diskCounter;
-  private final AtomicLong pendingBytes = new AtomicLong();
 
-  private record Miss(int index, BlobRange range, ByteBuffer output) {}
+  private record Miss(int index, BlobRange range, ByteBuffer output) {
+    int getVolumeId() {
+      return range.blob().volumeId();
+    }
+  }
 
-  ReadHandler(
-      Scheduler scheduler, BlobStore store, BlobCache cache, Executor pool, MeterRegistry metrics) {
-    this.diskWaits = new DiskWaitTimer(scheduler, MAX_DISK_WAIT_MILLIS);
-    this.store = store;
+  ReadHandler(DiskSet disks, boolean small, BlobCache cache, MeterRegistry metrics) {
+    this.disks = disks;
+    this.small = small;
     this.cache = cache;
-    this.pool = pool;
     cacheCounter = metrics.counter("tessera.blob.reads", "source", "cache");
     diskCounter = metrics.counter("tessera.blob.reads", "source", "disk");
   }
@@ -65,32 +53,132 @@ final class ReadHandler {
     List<Miss> misses = new ArrayList<>();
     ReadResult result = readCache(request, misses);
     cacheCounter.increment(request.ranges().size() - misses.size());
-    if (misses.isEmpty() || (!request.waitsForDisk() && diskWaits.hasOverdueRead())) {
-      return completedFuture(skipMisses(result, misses));
+    if (misses.isEmpty()) {
+      return completedFuture(result);
     }
-    CompletableFuture<ReadResult> diskRead = readDisk(result, misses);
-    return request.waitsForDisk() ? diskRead : limitDiskWait(request, diskRead);
-  }
-
-  /** Responds with only the cached ranges if {@code diskRead} is overdue. */
-  private CompletableFuture<ReadResult> limitDiskWait(
-      ReadBlobs request, CompletableFuture<ReadResult> diskRead) {
-    return diskWaits
-        .awaitRead(diskRead)
-        .thenCompose(overdue -> {
-          if (!overdue) {
-            return diskRead;
+    List<CompletableFuture<?>> reads = new ArrayList<>(1);
+    List<CompletableFuture<Boolean>> waits = new ArrayList<>(1);
+    groupMisses(misses, result, reads)
+        .forEach((service, part) -> {
+          DiskWaitTimer timer = service.getReader(small).getWaits();
+          if (!request.waitsForDisk() && timer.hasOverdueRead()) {
+            skipMisses(result, part);
+            return;
           }
-          diskRead.thenAccept(unused -> unused.payload().release());
-          // The pool still writes to the first payload.
-          List<Miss> misses = new ArrayList<>();
-          return completedFuture(skipMisses(readCache(request, misses), misses));
+          CompletableFuture<?> read = readOwner(service, part, result);
+          reads.add(read);
+          if (!request.waitsForDisk()) {
+            waits.add(timer.awaitRead(read));
+          }
         });
+    CompletableFuture<ReadResult> diskRead =
+        (reads.size() == 1
+                ? reads.getFirst()
+                : CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)))
+            .whenComplete((_, failure) -> {
+              if (failure != null) {
+                result.payload().release();
+              }
+            })
+            .thenApply(_ -> result);
+    return waits.isEmpty() ? diskRead : limitDiskWait(request, diskRead, waits);
   }
 
-  private static ReadResult skipMisses(ReadResult result, List<Miss> misses) {
+  /** Returns the misses of each disk. Those without one start in {@code reads} at once. */
+  private Map<DiskService, List<Miss>> groupMisses(
+      List<Miss> misses, ReadResult result, List<CompletableFuture<?>> reads) {
+    Map<DiskService, List<Miss>> missesByService = new HashMap<>(2);
+    for (Miss miss : misses) {
+      DiskService service = disks.findService(miss.getVolumeId());
+      if (service != null) {
+        missesByService.computeIfAbsent(service, _ -> new ArrayList<>(misses.size())).add(miss);
+      } else {
+        // Like a corrupt record, an offline disk is no evidence that the blob does not exist.
+        setStatus(
+            result,
+            miss,
+            disks.findAssignment(miss.getVolumeId()) == null
+                ? ReadStatus.ABSENT
+                : ReadStatus.CORRUPT);
+        reads.add(
+            readFormerDisks(disks.listFormerServices(miss.getVolumeId(), null), miss, result));
+      }
+    }
+    return missesByService;
+  }
+
+  private CompletableFuture<?> readOwner(DiskService owner, List<Miss> misses, ReadResult result) {
+    int byteCount = 0;
+    for (Miss miss : misses) {
+      byteCount += miss.range().getEncodedLength();
+    }
+    diskCounter.increment(misses.size());
+    CompletableFuture<?> read =
+        owner
+            .getReader(small)
+            .submitReads(
+                misses,
+                byteCount,
+                (store, miss) ->
+                    setStatus(result, miss, store.readRange(miss.range(), miss.output())));
+    if (disks.getRoutes().size() == 1) {
+      return read;
+    }
+    return read.thenCompose(_ ->
+        CompletableFuture.allOf(
+            misses.stream()
+                .filter(miss -> result.statuses().get(miss.index()) != ReadStatus.FOUND)
+                .map(miss ->
+                    readFormerDisks(
+                        disks.listFormerServices(miss.getVolumeId(), owner), miss, result))
+                .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private CompletableFuture<?> readFormerDisks(
+      List<DiskService> services, Miss miss, ReadResult result) {
+    if (services.isEmpty() || result.statuses().get(miss.index()) == ReadStatus.FOUND) {
+      return completedFuture(result);
+    }
+    return services
+        .getFirst()
+        .getReader(small)
+        .submitReads(
+            List.of(miss),
+            miss.range().getEncodedLength(),
+            (store, _) -> {
+              ReadStatus status = store.readRange(miss.range(), miss.output());
+              setStatus(
+                  result,
+                  miss,
+                  status == ReadStatus.FOUND ? status : result.statuses().get(miss.index()));
+            })
+        .thenCompose(_ -> readFormerDisks(services.subList(1, services.size()), miss, result));
+  }
+
+  /** Responds with only the cached ranges if a part of {@code diskRead} is overdue. */
+  private CompletableFuture<ReadResult> limitDiskWait(
+      ReadBlobs request,
+      CompletableFuture<ReadResult> diskRead,
+      List<CompletableFuture<Boolean>> waits) {
+    CompletableFuture<Boolean> anyOverdue = waits.getFirst();
+    for (CompletableFuture<Boolean> wait : waits.subList(1, waits.size())) {
+      anyOverdue = anyOverdue.thenCombine(wait, Boolean::logicalOr);
+    }
+    return anyOverdue.thenCompose(overdue -> {
+      if (!overdue) {
+        return diskRead;
+      }
+      diskRead.thenAccept(unused -> unused.payload().release());
+      // The pool still writes to the first payload.
+      List<Miss> misses = new ArrayList<>();
+      ReadResult cached = readCache(request, misses);
+      skipMisses(cached, misses);
+      return completedFuture(cached);
+    });
+  }
+
+  private static void skipMisses(ReadResult result, List<Miss> misses) {
     misses.forEach(miss -> setStatus(result, miss, ReadStatus.DISK_BUSY));
-    return result;
   }
 
   private static void setStatus(ReadResult result, Miss miss, ReadStatus status) {
@@ -123,29 +211,19 @@ final class ReadHandler {
     return new ReadResult(Arrays.asList(statuses), payload);
   }
 
-  private CompletableFuture<ReadResult> readDisk(ReadResult result, List<Miss> misses) {
-    int length = result.payload().readableBytes();
-    boolean admitted = pendingBytes.addAndGet(length) <= MAX_PENDING_BYTES;
-    return (admitted ? submitMisses(misses, result) : rejectRead())
-        .whenComplete((_, failure) -> {
-          pendingBytes.addAndGet(-length);
-          if (failure != null) {
-            result.payload().release();
-          }
-        })
-        .thenApply(_ -> result);
-  }
-
+  /** Reads only the volume's present disk. The gateway follows an empty result with a full read. */
   CompletableFuture<RawPayload> readUnverifiedRange(BlobRange range) {
     int length = computePayloadLength(new ReadBlobs(List.of(range), true));
-    boolean admitted = pendingBytes.addAndGet(length) <= MAX_PENDING_BYTES;
-    CompletableFuture<RawPayload> result =
-        admitted
-            ? Futures.startOperation(
-                () -> CompletableFuture.supplyAsync(() -> store.openRange(range), pool))
-            : rejectRead();
+    DiskService service = disks.findService(range.blob().volumeId());
+    if (service == null) {
+      return completedFuture(RawPayload.EMPTY);
+    }
     diskCounter.increment();
-    return result.whenComplete((_, _) -> pendingBytes.addAndGet(-length));
+    AtomicReference<RawPayload> payload = new AtomicReference<>(RawPayload.EMPTY);
+    return service
+        .getReader(small)
+        .submitReads(List.of(range), length, (store, _) -> payload.set(store.openRange(range)))
+        .thenApply(_ -> payload.get());
   }
 
   private static int computePayloadLength(ReadBlobs request) {
@@ -159,31 +237,5 @@ final class ReadHandler {
       length += range.getEncodedLength();
     }
     return length;
-  }
-
-  private CompletableFuture<?> submitMisses(List<Miss> misses, ReadResult result) {
-    List<CompletableFuture<?>> tasks = new ArrayList<>();
-    for (int start = 0; start < misses.size(); start += RANGES_PER_TASK) {
-      List<Miss> part = misses.subList(start, Math.min(misses.size(), start + RANGES_PER_TASK));
-      try {
-        tasks.add(CompletableFuture.runAsync(() -> readMisses(part, result), pool));
-      } catch (RejectedExecutionException _) {
-        tasks.add(rejectRead());
-      }
-    }
-    return CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
-  }
-
-  private void readMisses(List<Miss> misses, ReadResult result) {
-    for (Miss miss : misses) {
-      setStatus(result, miss, store.readRange(miss.range(), miss.output()));
-    }
-    diskCounter.increment(misses.size());
-  }
-
-  private <T> CompletableFuture<T> rejectRead() {
-    return failedFuture(
-        new RpcException(
-            RpcException.Code.OVERLOADED, "Blob reads have pendingBytes=" + pendingBytes));
   }
 }

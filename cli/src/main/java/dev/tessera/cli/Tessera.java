@@ -4,6 +4,7 @@ import dev.tessera.cli.admin.AuditCommand;
 import dev.tessera.cli.admin.BucketCommand;
 import dev.tessera.cli.admin.CredentialsCommand;
 import dev.tessera.cli.admin.DecommissionCommand;
+import dev.tessera.cli.admin.DiskCommand;
 import dev.tessera.cli.admin.GroupRestartCommand;
 import dev.tessera.cli.admin.KeyCommand;
 import dev.tessera.cli.admin.StateCommand;
@@ -51,6 +52,7 @@ public final class Tessera {
           BucketCommand.class,
           AuditCommand.class,
           TaskCommand.class,
+          DiskCommand.class,
           DecommissionCommand.Parent.class,
           StateCommand.class,
           GroupRestartCommand.Parent.class,

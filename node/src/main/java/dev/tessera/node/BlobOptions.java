@@ -14,7 +14,8 @@ final class BlobOptions {
       names = "--max-blob-size",
       paramLabel = "SIZE",
       converter = Converters.Size.class,
-      description = "Limit on the disk space of all blobs. Default: the file system's size.")
+      description =
+          "Limit on the space of the blobs on each disk. Default: the file system's size.")
   @Nullable Long maxBlobBytes;
 
   @Option(
@@ -22,7 +23,7 @@ final class BlobOptions {
       paramLabel = "SIZE",
       converter = Converters.Size.class,
       showDefaultValue = Visibility.NEVER,
-      description = "Bytes per second that this node copies from other replicas. Default: 128MiB.")
+      description = "Bytes per second that each disk copies from other replicas. Default: 128MiB.")
   long repairBytesPerSecond = BlobSettings.DEFAULTS.repairBytesPerSecond();
 
   @Option(

@@ -1,12 +1,12 @@
 package dev.tessera.node;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tessera.blob.BlobService;
+import dev.tessera.blob.DiskSettings;
+import dev.tessera.blob.node.Peers;
 import dev.tessera.command.CommandException;
 import dev.tessera.command.config.Converters;
-import dev.tessera.command.config.Settings;
 import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.disk.store.StoreOptions;
 import dev.tessera.gateway.blob.LeaderBodyStore;
@@ -29,11 +29,11 @@ import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.witness.WitnessRpc;
 import dev.tessera.raft.jraft.RaftSettings;
+import dev.tessera.rpc.FailFastClient;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.netty.PacedLoop;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -66,8 +66,7 @@ public final class StorageNode extends NodeCommand {
     BLOBS
   }
 
-  @Option(names = "--data-dir", paramLabel = "DIR", description = "Directory of this node's data.")
-  @Nullable Path dataDirectory;
+  @Mixin DiskOptions diskOptions = new DiskOptions();
 
   @Option(
       names = "--only",
@@ -93,7 +92,7 @@ public final class StorageNode extends NodeCommand {
 
   @Override
   void validateSettings(CommandSpec commandSpec, Node.Description description) {
-    Settings.requireValue(commandSpec, "data-dir", dataDirectory);
+    diskOptions.validateOptions(commandSpec);
     capacity.validateOptions(commandSpec);
   }
 
@@ -118,9 +117,10 @@ public final class StorageNode extends NodeCommand {
     long serviceCacheBytes = capacity.cacheBytes / (onlyService == null ? 2 : 1);
     // The row cache's index, a twelfth of its size, is on the heap.
     long rowCacheBytes = Math.min(serviceCacheBytes / 3, Runtime.getRuntime().maxMemory() / 2);
+    DiskSettings diskSettings = diskOptions.createSettings();
     Node.Disk disk =
         node.openDisk(
-            requireNonNull(dataDirectory),
+            diskSettings.nodeDirectory(),
             RaftSettings.of(serviceCacheBytes - rowCacheBytes, snapshotInterval));
     RpcLoop controlLoop = node.startLoop("control");
     CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, disk.self());
@@ -148,7 +148,7 @@ public final class StorageNode extends NodeCommand {
             : startMetadata(node, disk, coordinator, rowCacheBytes, localBlobs, tasks);
     if (onlyService != Service.METADATA) {
       localBlobs.complete(
-          startBlobs(node, disk, coordinator, controlLoop, serviceCacheBytes, tasks));
+          startBlobs(node, disk, diskSettings, coordinator, controlLoop, serviceCacheBytes, tasks));
     }
     coordinator.start();
     node.getLifecycle().setReadiness(() -> coordinator.isFormed() && isCurrent.getAsBoolean());
@@ -177,6 +177,7 @@ public final class StorageNode extends NodeCommand {
   private LocalBlobs startBlobs(
       Node node,
       Node.Disk disk,
+      DiskSettings diskSettings,
       CoordinatorClient coordinator,
       RpcLoop loop,
       long cacheBytes,
@@ -184,19 +185,20 @@ public final class StorageNode extends NodeCommand {
       throws IOException {
     BlobService blobs =
         BlobService.start(
-            disk.dataDirectory().resolve("blobs"),
-            disk.self(),
-            node.getServer(),
-            loop.scheduler(),
-            loop.client(),
-            coordinator::getMap,
+            diskSettings,
+            new Peers(
+                disk.self(),
+                loop.scheduler(),
+                FailFastClient.wrapClient(loop.scheduler(), loop.client()),
+                coordinator::getMap),
             coordinator.createBucketRegistry(loop.scheduler())::listBuckets,
+            node.getServer(),
             blobOptions.createSettings(cacheBytes),
             node.getMeters());
     blobs.setMetadataCompactionBytes(disk.raftHost()::getCompactionBytes);
     blobs.setBlockedSnapshots((groupId, appliedTerm) ->
         disk.raftHost().findBlockedSnapshotSender(GroupHost.NAME_PREFIX + groupId, appliedTerm));
-    tasks.setScheduler(blobs.getScheduler());
+    tasks.setSchedulers(blobs::listSchedulers);
     coordinator.reportBlobs(blobs::getReport);
     if (onlyService == Service.BLOBS) {
       // No metadata log measures this disk.

@@ -13,13 +13,14 @@ import dev.tessera.rpc.RpcServer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@code tessera task} for the services that a storage node has started so far. */
 final class TaskService {
   private final JraftHost raftHost;
   private volatile @Nullable MetadataService metadata;
-  private volatile @Nullable BackgroundScheduler scheduler;
+  private volatile Supplier<List<BackgroundScheduler>> schedulers = List::of;
 
   TaskService(JraftHost raftHost) {
     this.raftHost = raftHost;
@@ -34,16 +35,13 @@ final class TaskService {
     metadata = service;
   }
 
-  void setScheduler(BackgroundScheduler blobScheduler) {
-    scheduler = blobScheduler;
+  void setSchedulers(Supplier<List<BackgroundScheduler>> blobSchedulers) {
+    schedulers = blobSchedulers;
   }
 
   private CompletableFuture<TaskList> listTasks() {
     List<TaskStatus> tasks = new ArrayList<>();
-    BackgroundScheduler currentScheduler = scheduler;
-    if (currentScheduler != null) {
-      tasks.addAll(currentScheduler.describeTasks());
-    }
+    schedulers.get().forEach(scheduler -> tasks.addAll(scheduler.describeTasks()));
     raftHost
         .estimateUncomparedBytes()
         .forEach((groupName, byteCount) ->
@@ -67,7 +65,9 @@ final class TaskService {
   }
 
   private TaskList setRate(TaskRpc.SetRate request) {
-    BackgroundScheduler currentScheduler = scheduler;
-    return new TaskList(currentScheduler == null ? List.of() : currentScheduler.setRate(request));
+    return new TaskList(
+        schedulers.get().stream()
+            .flatMap(scheduler -> scheduler.setRate(request).stream())
+            .toList());
   }
 }

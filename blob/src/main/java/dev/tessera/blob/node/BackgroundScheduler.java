@@ -4,6 +4,7 @@ import dev.tessera.blob.store.Throttle;
 import dev.tessera.protocol.task.TaskRpc;
 import dev.tessera.protocol.task.TaskStatus;
 import dev.tessera.protocol.task.TaskStatus.Backlog;
+import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -39,13 +40,24 @@ public final class BackgroundScheduler implements AutoCloseable {
   private static final int MAX_QUEUED_TASKS = 8192;
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundScheduler.class);
 
+  private final String disk;
+  private final Thread.UncaughtExceptionHandler failureHandler;
   private final MeterRegistry metrics;
   private final List<ExecutorService> pools = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
   private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
   private volatile boolean closed;
 
+  /** Creates the scheduler of the work that belongs to no disk. */
   public BackgroundScheduler(MeterRegistry metrics) {
+    this("", (_, failure) -> Futures.reportUncaught(failure), metrics);
+  }
+
+  /** {@code failureHandler} receives the exceptions that end the threads of {@code disk}. */
+  public BackgroundScheduler(
+      String disk, Thread.UncaughtExceptionHandler failureHandler, MeterRegistry metrics) {
+    this.disk = disk;
+    this.failureHandler = failureHandler;
     this.metrics = metrics;
   }
 
@@ -58,7 +70,11 @@ public final class BackgroundScheduler implements AutoCloseable {
             1,
             TimeUnit.MINUTES,
             new ArrayBlockingQueue<>(MAX_QUEUED_TASKS),
-            Thread.ofPlatform().name("blob-" + name + "-", 0).daemon().factory(),
+            Thread.ofPlatform()
+                .name("blob-" + name + "-", 0)
+                .daemon()
+                .uncaughtExceptionHandler(failureHandler)
+                .factory(),
             (_, executor) -> {
               if (!executor.isShutdown()) {
                 throw new RejectedExecutionException("Queue of pool=" + name + " is full");
@@ -72,7 +88,7 @@ public final class BackgroundScheduler implements AutoCloseable {
   /**
    * Runs {@code task} after {@code initialDelayMillis}, and again {@code pauseMillis} after each
    * step. A step can block for hours, so each task has a thread. An {@link RpcException} only ends
-   * the step; any other exception ends the thread, which halts a node.
+   * the step; any other exception ends the thread, which closes a disk or halts a node.
    */
   public PeriodicTask scheduleTask(
       String name, long initialDelayMillis, long pauseMillis, Task task) {
@@ -81,6 +97,7 @@ public final class BackgroundScheduler implements AutoCloseable {
         Thread.ofPlatform()
             .name("blob-" + name)
             .daemon()
+            .uncaughtExceptionHandler(failureHandler)
             .start(() -> periodicTask.repeatSteps(initialDelayMillis, pauseMillis)));
     tasks.add(periodicTask);
     return periodicTask;
@@ -102,7 +119,9 @@ public final class BackgroundScheduler implements AutoCloseable {
     List<TaskStatus> changedTasks = new ArrayList<>();
     for (PeriodicTask task : tasks) {
       Throttle throttle = task.throttle;
-      if (throttle != null && (task.name + "-").startsWith(request.name() + "-")) {
+      if (throttle != null
+          && (request.disk().isEmpty() || request.disk().equals(disk))
+          && (task.name + "-").startsWith(request.name() + "-")) {
         throttle.setBytesPerSecond(request.bytesPerSecond());
         LOG.info("Set task={} to bytesPerSecond={}", task.name, request.bytesPerSecond());
         changedTasks.add(task.getStatus());
@@ -154,7 +173,8 @@ public final class BackgroundScheduler implements AutoCloseable {
           failureCount,
           failureCount == 0 ? "" : lastFailure,
           backlogSupplier.get(),
-          current == null ? 0 : current.getBytesPerSecond());
+          current == null ? 0 : current.getBytesPerSecond(),
+          disk);
     }
 
     private double getRunningSeconds() {

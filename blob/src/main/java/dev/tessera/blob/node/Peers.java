@@ -28,9 +28,23 @@ import org.slf4j.LoggerFactory;
  * block.
  */
 public record Peers(
-    NodeRef self, Scheduler scheduler, RpcClient client, Supplier<ClusterMap> mapSupplier) {
+    NodeRef self,
+    Scheduler scheduler,
+    RpcClient client,
+    Supplier<ClusterMap> mapSupplier,
+    VolumeOwnership ownership) {
   private static final long RPC_TIMEOUT_MILLIS = 10_000;
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+
+  public Peers(
+      NodeRef self, Scheduler scheduler, RpcClient client, Supplier<ClusterMap> mapSupplier) {
+    this(self, scheduler, client, mapSupplier, VolumeOwnership.ALL);
+  }
+
+  /** Returns the view of one disk, which is a replica only of the volumes that live on it. */
+  public Peers withOwnership(VolumeOwnership diskOwnership) {
+    return new Peers(self, scheduler, client, mapSupplier, diskOwnership);
+  }
 
   public ClusterMap getMap() {
     return mapSupplier.get();
@@ -46,6 +60,11 @@ public record Peers(
   }
 
   public boolean isReplica(Volume volume) {
+    return isMember(volume) && ownership.findOwner(volume.id()) == VolumeOwnership.Owner.THIS_DISK;
+  }
+
+  /** Returns whether the map has this node in {@code volume}, on whichever disk. */
+  public boolean isMember(Volume volume) {
     return volume.replicas().stream().anyMatch(node -> node.id() == self.id());
   }
 

@@ -1,17 +1,19 @@
 package dev.tessera.blob.orphan;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.orphan.OrphanRpc.Generation;
 import dev.tessera.blob.orphan.OrphanRpc.GenerationState;
-import dev.tessera.blob.store.BlobIndex;
-import dev.tessera.blob.store.BlobIndex.Property;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,14 +25,15 @@ import org.slf4j.LoggerFactory;
 public final class UploadGeneration {
   private static final Logger LOG = LoggerFactory.getLogger(UploadGeneration.class);
 
-  private final BlobIndex index;
+  private final IntFunction<CompletableFuture<?>> storeGeneration;
   private final Leases leases;
-  private final AtomicInteger current;
+  private final AtomicInteger current = new AtomicInteger();
+  private final AtomicInteger stored = new AtomicInteger();
 
-  public UploadGeneration(BlobIndex index, Leases leases) {
-    this.index = index;
+  /** {@code storeGeneration} makes a generation durable, and does not block. */
+  public UploadGeneration(IntFunction<CompletableFuture<?>> storeGeneration, Leases leases) {
+    this.storeGeneration = storeGeneration;
     this.leases = leases;
-    current = new AtomicInteger(index.getProperty(Property.UPLOAD_GENERATION));
   }
 
   public int getCurrent() {
@@ -43,14 +46,15 @@ public final class UploadGeneration {
     return generation <= known ? known : current.accumulateAndGet(generation, Math::max);
   }
 
-  /** Raises the generation and makes it durable. Blocks. */
-  public synchronized GenerationState persistGeneration(int generation) {
+  /** Raises the generation. The result completes when that is durable. */
+  public CompletableFuture<GenerationState> persistGeneration(int generation) {
     int highest = advanceTo(generation);
-    if (highest > index.getProperty(Property.UPLOAD_GENERATION)) {
-      index.setProperty(Property.UPLOAD_GENERATION, highest);
-      index.syncUpdates();
-    }
-    return new GenerationState(highest, leases.getLowestUploadGeneration());
+    CompletableFuture<?> write =
+        highest > stored.get() ? storeGeneration.apply(highest) : completedFuture(highest);
+    return write.thenApply(_ -> {
+      stored.accumulateAndGet(highest, Math::max);
+      return new GenerationState(highest, leases.getLowestUploadGeneration());
+    });
   }
 
   /** Exchanges generations with a neighbor, so that a new or restarted node catches up. */
@@ -59,10 +63,11 @@ public final class UploadGeneration {
     if (!nodes.isEmpty()) {
       NodeRef node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
       try {
-        persistGeneration(
-            peers
-                .callNode(node, OrphanRpc.ADVANCE_GENERATION, new Generation(getCurrent()))
-                .generation());
+        var _ =
+            persistGeneration(
+                peers
+                    .callNode(node, OrphanRpc.ADVANCE_GENERATION, new Generation(getCurrent()))
+                    .generation());
       } catch (RpcException failure) {
         LOG.debug("Cannot exchange generations with node={}: {}", node, failure.getMessage());
       }

@@ -185,7 +185,7 @@ public final class VolumeReconciler {
       checkReferences(source, spans, checkedIds);
       checks.saveProgress(danglingReferences.countLost() > 0);
       checks.markChecked(checkedIds);
-      repair.markChecked(checkedIds);
+      repair.markChecked(checkedIds, map);
       isFinished &= checkedIds.size() == slice.size();
     }
     return isFinished;

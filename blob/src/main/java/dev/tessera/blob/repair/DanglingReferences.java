@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 
 /**
  * The lost blobs that every live replica has deleted, and that are referenced nevertheless, because
@@ -24,9 +25,15 @@ public final class DanglingReferences {
   private final Map<Integer, Long> countsByVolumeId = new HashMap<>();
   private long blobCount;
   private boolean hasOverflowed;
+  private final IntSupplier diskCount;
+
+  /** The disks of a node share the limit. */
+  DanglingReferences(IntSupplier diskCount) {
+    this.diskCount = diskCount;
+  }
 
   public synchronized void addBlob(BlobRef blob) {
-    if (blobCount >= MAX_BLOB_COUNT) {
+    if (blobCount >= MAX_BLOB_COUNT / diskCount.getAsInt()) {
       hasOverflowed = true;
     } else if (blobsByBatch.computeIfAbsent(BatchKey.of(blob), _ -> new HashSet<>()).add(blob)) {
       addCount(blob, 1);
@@ -57,7 +64,7 @@ public final class DanglingReferences {
 
   /** Returns true once if blobs have been left out, and half of the room is free again. */
   public synchronized boolean resetOverflow() {
-    boolean hasRoom = hasOverflowed && blobCount <= MAX_BLOB_COUNT / 2;
+    boolean hasRoom = hasOverflowed && blobCount <= MAX_BLOB_COUNT / diskCount.getAsInt() / 2;
     hasOverflowed &= !hasRoom;
     return hasRoom;
   }

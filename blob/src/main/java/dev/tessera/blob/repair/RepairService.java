@@ -1,7 +1,5 @@
 package dev.tessera.blob.repair;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.tessera.blob.node.BackgroundScheduler;
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
@@ -10,20 +8,19 @@ import dev.tessera.blob.store.SegmentChecker;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.cluster.ClusterMap;
-import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.RpcServer;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Starts the threads and handlers that keep this node's replicas complete. */
+/** Keeps the replicas on one disk complete, and serves their peers. */
 public final class RepairService {
   private static final int SYNC_THREAD_COUNT = 4;
   private static final long POLL_MILLIS = 250;
@@ -44,6 +41,9 @@ public final class RepairService {
   private final SegmentChecker checker;
   private final VolumeHandover handover;
   private final MembershipFollower follower;
+  private final BackgroundScheduler scheduler;
+  private final Executor listPool;
+  private final Executor offerPool;
   private final AtomicInteger maxReferencedVolumeId = new AtomicInteger();
 
   public RepairService(
@@ -51,15 +51,19 @@ public final class RepairService {
       BlobStore store,
       Leases leases,
       MissedWrites missedWrites,
+      BackgroundScheduler scheduler,
       long bytesPerSecond,
       MeterRegistry metrics) {
     this.peers = peers;
     this.store = store;
     this.missedWrites = missedWrites;
+    this.scheduler = scheduler;
+    listPool = scheduler.createPool("list", 2);
+    offerPool = scheduler.createPool("offer", 2);
     schedule = new SyncSchedule(peers);
     copier = new BlobCopier(peers, store, bytesPerSecond, metrics);
-    danglingReferences = new DanglingReferences();
-    conflicts = new TombstoneConflicts(store.getIndex());
+    danglingReferences = new DanglingReferences(peers.ownership()::countDisks);
+    conflicts = new TombstoneConflicts(store.getIndex(), peers.ownership()::countDisks);
     copyFinder = new CopyFinder(peers, store, schedule);
     synchronizer =
         new VolumeSynchronizer(peers, store.getIndex(), leases, copier, conflicts, metrics);
@@ -72,32 +76,32 @@ public final class RepairService {
     metrics.gauge("tessera.blob.corrupt.blobs", this, RepairService::countCorruptBlobs);
   }
 
-  public void start(RpcServer server, BackgroundScheduler scheduler, VolumeSweeper sweeper) {
-    Executor listPool = scheduler.createPool("list", 2);
-    server.register(
-        RepairRpc.LIST_BATCHES,
-        listPool,
-        request -> completedFuture(synchronizer.listBatches(request)));
-    server.register(
-        BlobRpc.LIST_LOST_BLOBS,
-        listPool,
-        request -> completedFuture(repairer.listLostBlobs(request)));
-    server.register(
-        RepairRpc.OFFER_BLOBS,
-        scheduler.createPool("offer", 2),
-        request -> completedFuture(handover.acceptOffer(request)));
-    server.register(
-        RepairRpc.REQUEST_SYNC,
-        request -> {
-          peers.checkReceiver(request.nodeId());
-          request
-              .volumes()
-              .forEach(volume ->
-                  schedule.requestPass(
-                      volume.volumeId(), request.senderId(), volume.fromGeneration()));
-          return completedFuture(Empty.INSTANCE);
-        });
+  public CompletableFuture<RepairRpc.BatchPage> listBatches(RepairRpc.ListBatches request) {
+    return CompletableFuture.supplyAsync(() -> synchronizer.listBatches(request), listPool);
+  }
 
+  public CompletableFuture<BlobRpc.LostBlobPage> listLostBlobs(BlobRpc.ListLostBlobs request) {
+    return CompletableFuture.supplyAsync(() -> repairer.listLostBlobs(request), listPool);
+  }
+
+  public CompletableFuture<RepairRpc.OfferResult> acceptOffer(RepairRpc.BlobOffer offer) {
+    return CompletableFuture.supplyAsync(() -> handover.acceptOffer(offer), offerPool);
+  }
+
+  /** Ignores the volumes of other disks. */
+  public void requestSync(RepairRpc.SyncRequest request) {
+    request
+        .volumes()
+        .forEach(volume ->
+            schedule.requestPass(volume.volumeId(), request.senderId(), volume.fromGeneration()));
+  }
+
+  /** Returns whether the last comparison of the volume could not copy some blobs. */
+  public boolean isRepeatingCopy(int volumeId) {
+    return schedule.isRepeatingCopy(volumeId);
+  }
+
+  public void start(VolumeSweeper sweeper) {
     scheduler.scheduleTask("membership", 0, POLL_MILLIS, follower::followMap);
     scheduler
         .scheduleTask("handover", 0, POLL_MILLIS, () -> handover.handOverVolumes(sweeper))
@@ -231,9 +235,12 @@ public final class RepairService {
     return schedule.collectUncheckedVolumeIds();
   }
 
-  /** Records that all references to {@code volumeIds} have been looked up in the index. */
-  public void markChecked(Set<Integer> volumeIds) {
+  /** Records that all references to {@code volumeIds} have been looked up since {@code map}. */
+  public void markChecked(Set<Integer> volumeIds, ClusterMap map) {
     schedule.markChecked(volumeIds);
+    map.volumes().stream()
+        .filter(volume -> volumeIds.contains(volume.id()))
+        .forEach(schedule::markCheckedUnder);
   }
 
   /** See {@link SegmentChecker#getFaultCount}. */

@@ -66,6 +66,12 @@ final class SyncSchedule {
   /** The volumes whose references this process has all looked up in the index. */
   private final Set<Integer> checkedVolumeIds = new HashSet<>();
 
+  /** The membership under which the last such check began, by volume ID. */
+  private final Map<Integer, Integer> checkedVersions = new HashMap<>();
+
+  /** The volumes whose last comparison with some peer could not copy all blobs. */
+  private final Set<PeerKey> incompleteKeys = new HashSet<>();
+
   SyncSchedule(Peers peers) {
     this.peers = peers;
   }
@@ -103,6 +109,8 @@ final class SyncSchedule {
     volumes.remove(volumeId);
     mergedPeerIds.remove(volumeId);
     checkedVolumeIds.remove(volumeId);
+    checkedVersions.remove(volumeId);
+    incompleteKeys.removeIf(key -> key.volumeId() == volumeId);
     pending.keySet().removeIf(key -> key.volumeId() == volumeId);
   }
 
@@ -171,6 +179,12 @@ final class SyncSchedule {
 
   synchronized void finishPass(Pass pass, Outcome outcome) {
     runningByVolume.remove(pass.volume().id());
+    PeerKey key = new PeerKey(pass.volume().id(), pass.peer().id());
+    if (outcome == Outcome.INCOMPLETE) {
+      incompleteKeys.add(key);
+    } else {
+      incompleteKeys.remove(key);
+    }
     if (outcome != Outcome.COMPLETE) {
       addPending(pass.volume().id(), pass.peer().id(), pass.fromGeneration(), outcome);
     } else if (pass.fromGeneration() == 0) {
@@ -180,6 +194,11 @@ final class SyncSchedule {
 
       unavailableUntilMillis.put(pass.peer().id(), peers.getMillis() + outcome.retryDelayMillis);
     }
+  }
+
+  synchronized boolean isRepeatingCopy(int volumeId) {
+    incompleteKeys.removeIf(key -> findPeer(key.volumeId(), key.nodeId()) == null);
+    return incompleteKeys.stream().anyMatch(key -> key.volumeId() == volumeId);
   }
 
   synchronized @Nullable Volume findVolume(int volumeId) {
@@ -238,6 +257,13 @@ final class SyncSchedule {
     volumeIds.stream().filter(volumes::containsKey).forEach(checkedVolumeIds::add);
   }
 
+  /** Records a complete check that began when the map had {@code volume}. */
+  synchronized void markCheckedUnder(Volume volume) {
+    if (volumes.containsKey(volume.id())) {
+      checkedVersions.put(volume.id(), volume.membershipVersion());
+    }
+  }
+
   /**
    * Returns whether an outgoing replica may hold the only copy of a write that this node has
    * acknowledged too. While a node is stopped, its store can lose blobs without a trace: it may be
@@ -245,6 +271,10 @@ final class SyncSchedule {
    * metadata's references show that it has not. A new replica checks only if no older one can.
    */
   private boolean needsReferenceCheck(Volume volume) {
+    if (volume.requiresReferenceCheck(peers.self())
+        && checkedVersions.getOrDefault(volume.id(), 0) < volume.membershipVersion()) {
+      return true;
+    }
     Set<Integer> mergedIds = mergedPeerIds.getOrDefault(volume.id(), Set.of());
     return !checkedVolumeIds.contains(volume.id())
         && (!volume.incomingIds().contains(peers.self().id()) || hasOnlyNewReplicas(volume))

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,19 +27,24 @@ public final class TombstoneConflicts {
 
   private final BlobIndex index;
 
+  /** The disks of a node share both limits. */
+  private final IntSupplier diskCount;
+
   /** In the order of insertion, so that an undecided batch goes to the end. */
   private final SequencedMap<BatchKey, Long> slotsByBatch = new LinkedHashMap<>();
 
   private volatile Set<BlobRef> referencedBlobs = Set.of();
 
-  TombstoneConflicts(BlobIndex index) {
+  TombstoneConflicts(BlobIndex index, IntSupplier diskCount) {
+    this.diskCount = diskCount;
     this.index = index;
   }
 
   /** Adds the blobs of {@code key} whose bits are set in {@code slots}. */
   void addSlots(BatchKey key, long slots) {
     synchronized (this) {
-      if (slotsByBatch.size() < MAX_BATCH_COUNT || slotsByBatch.containsKey(key)) {
+      if (slotsByBatch.size() < MAX_BATCH_COUNT / diskCount.getAsInt()
+          || slotsByBatch.containsKey(key)) {
         slotsByBatch.merge(key, slots, (known, added) -> known | added);
         return;
       }
@@ -53,7 +59,7 @@ public final class TombstoneConflicts {
   /** Removes the oldest conflicts, and returns those whose deletion has not arrived meanwhile. */
   public List<BlobRef> removeBlobs() {
     List<BlobRef> blobs = new ArrayList<>();
-    while (blobs.size() < MAX_REMOVED_BLOB_COUNT) {
+    while (blobs.size() < MAX_REMOVED_BLOB_COUNT / diskCount.getAsInt()) {
       Map.Entry<BatchKey, Long> entry = removeFirst();
       if (entry == null) {
         break;

@@ -536,12 +536,13 @@ public final class BlobIndex implements AutoCloseable {
     }
   }
 
-  /** Records a volume's membership, if its version is higher than the known one. */
+  /** Records a volume's membership if its version is higher, or a move to another disk under it. */
   public void fenceVolume(int volumeId, int membershipVersion, boolean removed) {
     indexQueuedCommits();
     applyUpdate(update -> {
       VolumeState volume = getVolume(volumeId);
-      if (membershipVersion > volume.membershipVersion()) {
+      if (membershipVersion > volume.membershipVersion()
+          || (removed && !volume.removed() && membershipVersion == volume.membershipVersion())) {
         update.volumes.put(volumeId, volume.withMembership(membershipVersion, removed));
       }
     });

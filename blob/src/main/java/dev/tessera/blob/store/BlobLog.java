@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * volume if the log's {@link Purpose} allows it, and otherwise the shared one.
  *
  * <p>After a failed fdatasync the state of the file is unknown, and a retry could falsely succeed.
- * The log then acknowledges nothing more, and its thread ends with the exception, which halts a
- * node.
+ * The log then acknowledges nothing more, and its thread ends with the exception, which closes the
+ * disk or halts the node.
  */
 public final class BlobLog implements AutoCloseable {
   /**
@@ -149,6 +149,10 @@ public final class BlobLog implements AutoCloseable {
               RpcException.Code.OVERLOADED, "Blob log has queuedBytes=" + queuedBytes));
     }
     return submitRequest(Kind.APPEND, volumeId, entries, length);
+  }
+
+  void setFailureHandler(Thread.UncaughtExceptionHandler handler) {
+    thread.setUncaughtExceptionHandler(handler);
   }
 
   public CommitPacer getPacer() {

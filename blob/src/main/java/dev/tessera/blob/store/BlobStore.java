@@ -65,9 +65,17 @@ public final class BlobStore implements AutoCloseable {
     channels = new ReadChannels(files);
     index = new BlobIndex(indexDirectory);
     corruptRecords = new CorruptRecords(index, metrics);
-    lostOpenSegment = new SegmentRecovery(this, segmentBytes).recoverSegments();
-    space = new DiskSpace(files, index, maxDiskBytes);
-    spares = new SpareFiles(files, space, segmentBytes);
+    try {
+      lostOpenSegment = new SegmentRecovery(this, segmentBytes).recoverSegments();
+      space = new DiskSpace(files, index, maxDiskBytes);
+      spares = new SpareFiles(files, space, segmentBytes);
+    } catch (IOException | RuntimeException failure) {
+      // The process may open the store again, which needs the index's lock.
+      try (BlobIndex _ = index;
+          ReadChannels _ = channels) {
+        throw failure;
+      }
+    }
     lastSegmentId.set(index.listSegments().stream().mapToInt(SegmentState::id).max().orElse(0));
     smallLog = new BlobLog(Purpose.SMALL, this, metrics);
     largeLog = new BlobLog(Purpose.LARGE, this, metrics);
@@ -77,6 +85,11 @@ public final class BlobStore implements AutoCloseable {
   /** Sets the source of the cluster's wire version, which decides the format of new segments. */
   public void setWireVersion(IntSupplier supplier) {
     wireVersion = supplier;
+  }
+
+  /** Sets the receiver of the exception that ends a log. Call it before the first append. */
+  public void setFailureHandler(Thread.UncaughtExceptionHandler handler) {
+    List.of(smallLog, largeLog, copyLog).forEach(log -> log.setFailureHandler(handler));
   }
 
   boolean usesVolumeSegments() {
@@ -276,7 +289,8 @@ public final class BlobStore implements AutoCloseable {
   @Override
   public void close() {
     List.of(smallLog, largeLog, copyLog).forEach(BlobLog::close);
-    channels.close();
-    index.close();
+    try (index) {
+      channels.close();
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.tessera.cli.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tessera.cli.admin.ClusterOptions.Connection;
 import dev.tessera.command.CommandException;
 import dev.tessera.command.Failures;
@@ -47,7 +49,7 @@ public final class DecommissionCommand extends AdminCommand {
   protected void runCommand(Connection connection, PrintWriter output) throws InterruptedException {
     CoordinatorAdmin admin = connection.admin();
     ClusterStatus status = admin.getFormedStatus().join();
-    NodeInfo node = findNode(status.map());
+    NodeInfo node = findNode(status.map(), requireNonNull(nodeName));
     admin.executeCommand(new SetDraining(node.ref().id(), !cancels)).join();
     if (cancels) {
       output.println(node.name() + " is in service.");
@@ -89,7 +91,7 @@ public final class DecommissionCommand extends AdminCommand {
     }
   }
 
-  private NodeInfo findNode(ClusterMap map) {
+  static NodeInfo findNode(ClusterMap map, String nodeName) {
     List<NodeInfo> matches =
         map.nodes().stream()
             .filter(node ->

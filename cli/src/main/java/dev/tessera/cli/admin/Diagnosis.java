@@ -99,6 +99,7 @@ public record Diagnosis(Health health, List<String> advice) {
 
   private static List<String> findDegradations(ClusterStatus status) {
     List<String> advice = new ArrayList<>(ImpairmentAdvice.describeNodes(status.impairedNodes()));
+    advice.addAll(DiskAdvice.describeFaults(status));
     for (NodeStatus node : status.nodes()) {
       Role role = node.info().role();
       boolean holdsReplicas =
@@ -153,7 +154,7 @@ public record Diagnosis(Health health, List<String> advice) {
   }
 
   private static List<String> findNotices(ClusterStatus status) {
-    List<String> advice = new ArrayList<>();
+    List<String> advice = new ArrayList<>(DiskAdvice.describeNotices(status));
     for (NodeStatus node : status.nodes()) {
       String name = node.info().name();
       if (node.health() != NodeHealth.LIVE) {

@@ -18,6 +18,7 @@ import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.WireVersions;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -70,7 +71,7 @@ public final class TaskCommand {
         try {
           call.join().tasks().stream()
               .filter(isShown)
-              .sorted(Comparator.comparing(TaskStatus::name))
+              .sorted(Comparator.comparing(TaskStatus::name).thenComparing(TaskStatus::disk))
               .forEach(task -> rows.add(new Row(name, task)));
         } catch (CompletionException failure) {
           failures.add(name + " (" + Failures.describe(failure) + ")");
@@ -137,12 +138,19 @@ public final class TaskCommand {
         index = "1",
         paramLabel = "SIZE",
         converter = Converters.Size.class,
-        description = "Bytes per second for each node, such as 64MiB.")
+        description = "Bytes per second for each disk, such as 64MiB.")
     @Nullable Long bytesPerSecond;
+
+    @Option(names = "--disk", paramLabel = "DIR", description = "Only this data directory.")
+    @Nullable String directory;
 
     @Override
     protected void runCommand(Connection connection, PrintWriter output) {
-      var request = new TaskRpc.SetRate(requireNonNull(taskName), requireNonNull(bytesPerSecond));
+      var request =
+          new TaskRpc.SetRate(
+              requireNonNull(taskName),
+              requireNonNull(bytesPerSecond),
+              directory == null ? "" : Path.of(directory).normalize().toString());
       if (request.bytesPerSecond() < TaskRpc.MIN_BYTES_PER_SECOND) {
         throw new ParameterException(
             requireNonNull(spec).commandLine(),
@@ -150,13 +158,16 @@ public final class TaskCommand {
       }
       if (printTasks(connection, TaskRpc.SET_TASK_RATE, request, _ -> true, output) == 0) {
         throw new CommandException(
-            "No task named " + taskName + " has a rate; see 'tessera task list'");
+            "No task named "
+                + taskName
+                + (directory == null ? "" : " on " + directory)
+                + " has a rate; see 'tessera task list'");
       }
     }
   }
 
   private static void printTable(List<Row> rows, PrintWriter output) {
-    Table table = new Table("NODE", "TASK", "REMAINING", "RATE", "STEPS", "STATE");
+    Table table = new Table("NODE", "TASK", "REMAINING", "RATE", "STEPS", "STATE", "DISK");
     for (Row row : rows) {
       TaskStatus task = row.task();
       table.addRow(
@@ -165,7 +176,8 @@ public final class TaskCommand {
           formatBacklog(task.backlog()),
           task.bytesPerSecond() == 0 ? null : Sizes.format(task.bytesPerSecond()) + "/s",
           task.stepCount(),
-          formatState(task));
+          formatState(task),
+          task.disk().isEmpty() ? null : task.disk());
     }
     table.print(output);
   }

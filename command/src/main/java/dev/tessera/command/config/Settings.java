@@ -37,7 +37,7 @@ public final class Settings {
   private static final long MAX_FILE_BYTES = 64 << 10;
 
   /** A value and, for error messages, where it was found. */
-  private record Setting(String origin, String value) {}
+  private record Setting(String origin, List<String> values) {}
 
   private final CommandLine command;
 
@@ -67,7 +67,7 @@ public final class Settings {
       String variable = getVariableName(key);
       String value = environment.get(variable);
       if (value != null && !value.isEmpty()) {
-        values.put(key, new Setting(variable, value));
+        values.put(key, new Setting(variable, List.of(value)));
       }
     }
     values.forEach(settings::applySetting);
@@ -109,11 +109,19 @@ public final class Settings {
               .formatted(file, requireNonNull(toml.inputPositionOf(List.of(key))).line(), key);
       if (validKeys.contains(key)) {
         OptionSpec option = command.getCommandSpec().findOption(key);
-        String value = formatValue(origin, option, requireNonNull(toml.get(List.of(key))));
+        Object value = requireNonNull(toml.get(List.of(key)));
+        if (value instanceof TomlArray && option.type() == Path.class && ignoredKeys.test(key)) {
+          // A storage node's list of disks is not the directory of a local cluster.
+          continue;
+        }
+        boolean hasPaths = List.of(option.auxiliaryTypes()).contains(Path.class);
         values.put(
             key,
             new Setting(
-                origin, option.type() == Path.class ? resolvePath(origin, file, value) : value));
+                origin,
+                formatValues(origin, option, value).stream()
+                    .map(each -> hasPaths ? resolvePath(origin, file, each) : each)
+                    .toList()));
       } else if (!ignoredKeys.test(key)) {
         throw createError(
             origin
@@ -159,15 +167,15 @@ public final class Settings {
     return toml;
   }
 
-  private String formatValue(String origin, OptionSpec option, Object value) {
+  private List<String> formatValues(String origin, OptionSpec option, Object value) {
     if (value instanceof TomlArray array && option.isMultiValue()) {
-      if (!array.isEmpty()) {
-        return array.toList().stream().map(Object::toString).collect(Collectors.joining(","));
+      if (!array.isEmpty() && !array.toList().contains("")) {
+        return array.toList().stream().map(Object::toString).toList();
       }
     } else if (value instanceof TomlArray || value instanceof TomlTable) {
       throw createError(origin + ": expected a single value");
     } else if (!value.toString().isEmpty()) {
-      return value.toString();
+      return List.of(value.toString());
     }
     throw createError(origin + ": the value is empty");
   }
@@ -183,7 +191,10 @@ public final class Settings {
     try {
       parser
           .setCaseInsensitiveEnumValuesAllowed(true)
-          .parseArgs(option.longestName() + "=" + setting.value());
+          .parseArgs(
+              setting.values().stream()
+                  .map(value -> option.longestName() + "=" + value)
+                  .toArray(String[]::new));
     } catch (ParameterException exception) {
       throw createError(
           setting.origin()

@@ -23,6 +23,11 @@ final class VolumeSelector {
    */
   record Target(Volume volume, List<NodeRef> nodes, int skippedNodeId) {}
 
+  private record Replica(int volumeId, int nodeId) {}
+
+  /** The coordinator makes such a volume read-only within this time. */
+  private static final long UNAVAILABLE_MILLIS = 5_000;
+
   /** Bounds the connections of one event loop in a large cluster. */
   private static final int MAX_TARGET_COUNT = 16;
 
@@ -41,6 +46,9 @@ final class VolumeSelector {
   private final RandomGenerator random;
   private final long seed;
   private final Map<Integer, Integer> rejectedMembershipVersions = new HashMap<>();
+
+  /** The replicas whose disks have rejected a write although their nodes are healthy. */
+  private final Map<Replica, Long> unavailableUntilMillis = new HashMap<>();
 
   /** The nodes that were not healthy when {@link #targets} was computed. */
   private Map<NodeRef, PeerState> unhealthyNodes = Map.of();
@@ -83,7 +91,9 @@ final class VolumeSelector {
     int start = count > 1 ? random.nextInt(localVolumes.size()) : 0;
     for (int step = 0; step < count; step++) {
       Volume volume = localVolumes.get((start + step) % localVolumes.size());
-      if (!isRejected(volume) && areResponsive(volume.replicas())) {
+      if (!isRejected(volume)
+          && areResponsive(volume.replicas())
+          && !hasUnavailableReplica(volume)) {
         return new Target(volume, volume.replicas(), 0);
       }
     }
@@ -126,6 +136,38 @@ final class VolumeSelector {
   void rejectMembership(Volume volume) {
     rejectedMembershipVersions.merge(volume.id(), volume.membershipVersion(), Math::max);
     mapVersion = -1;
+  }
+
+  /** Treats {@code node} as failing for a while, but only in {@code volume}. */
+  void rejectReplica(Volume volume, NodeRef node) {
+    unavailableUntilMillis.put(
+        new Replica(volume.id(), node.id()), scheduler.getMillis() + UNAVAILABLE_MILLIS);
+    mapVersion = -1;
+  }
+
+  private boolean hasUnavailableReplica(Volume volume) {
+    if (unavailableUntilMillis.isEmpty()) {
+      return false;
+    }
+    expireRejections();
+    return volume.replicas().stream().anyMatch(node -> isUnavailable(volume, node));
+  }
+
+  private boolean isUnavailable(Volume volume, NodeRef node) {
+    return unavailableUntilMillis.containsKey(new Replica(volume.id(), node.id()));
+  }
+
+  private void expireRejections() {
+    if (!unavailableUntilMillis.isEmpty()
+        && unavailableUntilMillis
+            .values()
+            .removeIf(deadline -> deadline <= scheduler.getMillis())) {
+      mapVersion = -1;
+    }
+  }
+
+  private PeerState getReplicaState(Volume volume, NodeRef node) {
+    return isUnavailable(volume, node) ? PeerState.FAILING : getRecordedState(node);
   }
 
   private @Nullable Target drawTarget() {
@@ -182,6 +224,7 @@ final class VolumeSelector {
 
   /** Visits the volumes from a random position, and only until it has enough ideal ones. */
   private void refreshTargets() {
+    expireRejections();
     long currentMapVersion = directory.getIndex().getMap().version();
     long currentRotation = scheduler.getMillis() / ROTATION_MILLIS;
     if (!recordStates() && currentMapVersion == mapVersion && currentRotation == rotation) {
@@ -204,9 +247,9 @@ final class VolumeSelector {
         continue;
       }
       List<NodeRef> nodes = new ArrayList<>(volume.replicas());
-      nodes.sort(Comparator.comparing(this::getRecordedState));
-      PeerState second = getRecordedState(nodes.get(1));
-      PeerState worst = getRecordedState(nodes.get(2));
+      nodes.sort(Comparator.comparing(node -> getReplicaState(volume, node)));
+      PeerState second = getReplicaState(volume, nodes.get(1));
+      PeerState worst = getReplicaState(volume, nodes.get(2));
       hasFullVolume |= worst == PeerState.FULL;
       hasOtherVolume |= worst != PeerState.FULL;
       if (worst == PeerState.FULL || second == PeerState.FAILING) {

@@ -158,6 +158,10 @@ final class WriteAttempt {
     switch (result.status()) {
       case STORED -> handleAcknowledgement(node);
       case DISK_FULL -> abandonNode(node, PeerState.FULL);
+      case VOLUME_UNAVAILABLE -> {
+        context.selector().rejectReplica(target.volume(), node);
+        finishAttempt(false);
+      }
       case STALE_GENERATION -> finishAttempt(false);
       case STALE_MEMBERSHIP -> {
         context.selector().rejectMembership(target.volume());

@@ -125,6 +125,29 @@ final class BlobCluster implements AutoCloseable {
     publishMap();
   }
 
+  /** Publishes the membership in which {@code nodeIds} replace the stores that they have lost. */
+  void readmitReplicas(int volumeId, Integer... nodeIds) {
+    Volume volume = volumes.get(volumeId);
+    volumes.put(
+        volumeId,
+        new Volume(
+            volumeId,
+            volume.membershipVersion() + 1,
+            volume.replicas(),
+            false,
+            List.of(nodeIds),
+            List.of(nodeIds)));
+    publishMap();
+  }
+
+  /** Ends a readmission, which keeps the membership version. */
+  void finishReadmission(int volumeId) {
+    Volume volume = volumes.get(volumeId);
+    volumes.put(
+        volumeId, new Volume(volumeId, volume.membershipVersion(), volume.replicas(), true));
+    publishMap();
+  }
+
   void setGroups(List<GroupPlacement> newGroups) {
     groups = newGroups;
     publishMap();

@@ -19,10 +19,14 @@ abstract class BlobClusterFixture {
 
   /** Starts {@code nodeCount} nodes, with volume 1 on the first three. */
   void startCluster(int nodeCount, BlobSettings settings) throws IOException {
-    Thread.setDefaultUncaughtExceptionHandler((_, defect) -> defects.add(defect));
+    recordDefects();
     cluster = new BlobCluster(directory, nodeCount, settings);
     cluster.setVolume(1, 1, 2, 3);
     client = cluster.createClient();
+  }
+
+  void recordDefects() {
+    Thread.setDefaultUncaughtExceptionHandler((_, defect) -> defects.add(defect));
   }
 
   void startCluster(int nodeCount) throws IOException {

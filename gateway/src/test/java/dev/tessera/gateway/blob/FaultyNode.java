@@ -3,6 +3,8 @@ package dev.tessera.gateway.blob;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.blob.BlobService;
+import dev.tessera.blob.DiskSettings;
+import dev.tessera.blob.node.BackgroundScheduler;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.reference.BlockedSnapshots;
 import dev.tessera.blob.store.SegmentFiles;
@@ -15,6 +17,8 @@ import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.netty.NettyRpcServer;
 import dev.tessera.rpc.netty.NettyScheduler;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -22,7 +26,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -31,7 +38,20 @@ import java.util.stream.Stream;
 
 /** A storage node's blob service on a real socket and disk, with faults that a test can inject. */
 final class FaultyNode {
+  final Path nodeDirectory;
+
+  /** The store of a node with a single data directory. */
   final Path directory;
+
+  /** Takes effect at the next start. */
+  List<Path> dataDirectories;
+
+  long diskTimeoutMillis = BlobCluster.NEVER_MILLIS;
+
+  /** Runs before each sync of a segment, by data directory. */
+  final Map<Path, BackgroundScheduler.Task> syncFaults = new ConcurrentHashMap<>();
+
+  final Set<Path> fullDirectories = ConcurrentHashMap.newKeySet();
   final NodeRef ref;
   volatile MeterRegistry metrics;
   volatile long syncDelayMillis;
@@ -50,7 +70,9 @@ final class FaultyNode {
 
   FaultyNode(BlobCluster cluster, int id, Path directory) throws IOException {
     this.cluster = cluster;
-    this.directory = directory;
+    this.nodeDirectory = Files.createDirectories(directory);
+    this.directory = directory.resolve("node-" + id).resolve("blobs");
+    dataDirectories = List.of(directory);
     mapSupplier = cluster::getMap;
     server = cluster.listen("127.0.0.1:0");
     ref = new NodeRef(id, server.getAddress());
@@ -67,8 +89,13 @@ final class FaultyNode {
         new Peers(ref, scheduler, cluster.createRpcClient(scheduler), () -> mapSupplier.get());
     service =
         BlobService.start(
-            directory.resolve("index"),
-            new FaultyFiles(),
+            new DiskSettings(
+                nodeDirectory,
+                dataDirectories,
+                !dataDirectories.contains(nodeDirectory),
+                /* allowsSharedFileSystem= */ true,
+                diskTimeoutMillis,
+                FaultyFiles::new),
             peers,
             () -> cluster.bucketLister.listBuckets(),
             new PausableServer(),
@@ -115,11 +142,12 @@ final class FaultyNode {
   }
 
   long getLiveBytes() {
-    return (long) metrics.get("tessera.blob.live.bytes").gauge().value();
+    return (long)
+        metrics.get("tessera.blob.live.bytes").gauges().stream().mapToDouble(Gauge::value).sum();
   }
 
   double getCount(String name, String... tags) {
-    return metrics.counter(name, tags).count();
+    return metrics.get(name).tags(tags).counters().stream().mapToDouble(Counter::count).sum();
   }
 
   double getFailureCount(String task) {
@@ -149,13 +177,21 @@ final class FaultyNode {
   }
 
   private final class FaultyFiles extends SegmentFiles {
-    FaultyFiles() throws IOException {
-      super(directory.resolve("segments"));
+    private final Path dataDirectory;
+
+    FaultyFiles(Path segments) throws IOException {
+      super(segments);
+      dataDirectory = segments.getParent().getParent().getParent();
     }
 
     @Override
     protected void syncBlocks(FileChannel segment) throws IOException {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(syncDelayMillis));
+      try {
+        syncFaults.getOrDefault(dataDirectory, () -> {}).runStep();
+      } catch (InterruptedException interruption) {
+        throw new IOException(interruption);
+      }
       super.syncBlocks(segment);
     }
 
@@ -167,7 +203,7 @@ final class FaultyNode {
 
     @Override
     protected long getUsableBytes() {
-      return diskFull ? 300 << 20 : 1L << 39;
+      return diskFull || fullDirectories.contains(dataDirectory) ? 300 << 20 : 1L << 39;
     }
 
     @Override

@@ -114,7 +114,9 @@ public final class BlobRpc {
     /** The node knows a higher membership version of the volume. */
     STALE_MEMBERSHIP,
     /** The node knows a higher upload generation. */
-    STALE_GENERATION
+    STALE_GENERATION,
+    /** The volume's disk takes no blobs, but another disk of the node does. Wire version 4. */
+    VOLUME_UNAVAILABLE
   }
 
   /** A status, and the highest upload generation that the node knows. */

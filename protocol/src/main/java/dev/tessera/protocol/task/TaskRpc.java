@@ -20,6 +20,13 @@ public final class TaskRpc {
 
   public record TaskList(List<TaskStatus> tasks) {}
 
-  /** Selects the task {@code name}, and those whose names add a hyphen and a suffix to it. */
-  public record SetRate(String name, long bytesPerSecond) {}
+  /**
+   * Selects the task {@code name}, and those whose names add a hyphen and a suffix to it. A {@code
+   * disk} that is not empty selects the tasks of that data directory.
+   */
+  public record SetRate(String name, long bytesPerSecond, String disk) {
+    public SetRate(String name, long bytesPerSecond) {
+      this(name, bytesPerSecond, "");
+    }
+  }
 }

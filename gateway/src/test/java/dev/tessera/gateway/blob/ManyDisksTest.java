@@ -1,0 +1,342 @@
+package dev.tessera.gateway.blob;
+
+import static dev.tessera.gateway.blob.BlobCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessera.disk.DurableFiles;
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.BlobReport.StoreFault;
+import dev.tessera.protocol.blob.BlobReport.VolumeReport;
+import dev.tessera.protocol.blob.DiskReport;
+import dev.tessera.protocol.blob.DiskReport.State;
+import dev.tessera.protocol.blob.DiskRpc;
+import dev.tessera.protocol.blob.DiskRpc.DiskAction;
+import dev.tessera.protocol.cluster.Volume;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+
+/** Each of three nodes has two disks apart from its indexes, and one of two volumes on each. */
+class ManyDisksTest extends BlobClusterFixture {
+  private static final long TIMEOUT_MILLIS = 1_000;
+
+  private final Map<BlobRef, byte[]> contents = new HashMap<>();
+  private FakeGroup group;
+  private FaultyNode node;
+
+  private void startDisks(long timeoutMillis) throws IOException {
+    cluster =
+        new BlobCluster(
+            directory,
+            3,
+            BlobCluster.createSettings(BlobCluster.NEVER_MILLIS, BlobCluster.NEVER_MILLIS));
+    recordDefects();
+    for (FaultyNode each : cluster.nodes) {
+      each.stop();
+      each.deleteStore();
+      each.dataDirectories = List.of(createDirectory(each, "a"), createDirectory(each, "b"));
+      each.diskTimeoutMillis = timeoutMillis;
+      each.start();
+    }
+    cluster.setVolume(1, 1, 2, 3);
+    cluster.setVolume(2, 1, 2, 3);
+    client = cluster.createClient();
+    group = new FakeGroup(cluster, client);
+    node = cluster.getNode(1);
+    awaitCompleteReplicas();
+    while (selectBlobs(1).isEmpty() || selectBlobs(2).isEmpty()) {
+      contents.putAll(group.uploadMix(5));
+    }
+    waitUntil(() ->
+        cluster.nodes.stream()
+            .allMatch(each -> each.getLiveBytes() == BlobCluster.sumLengths(contents.keySet())));
+  }
+
+  private Path createDirectory(FaultyNode owner, String name) throws IOException {
+    return Files.createDirectories(directory.resolve("disk-" + owner.ref.id() + name));
+  }
+
+  private Map<BlobRef, byte[]> selectBlobs(int volumeId) {
+    Map<BlobRef, byte[]> selected = new HashMap<>(contents);
+    selected.keySet().removeIf(blob -> blob.volumeId() != volumeId);
+    return selected;
+  }
+
+  /** Finds the disk by the volume's size. */
+  private Path findDisk(FaultyNode owner, int volumeId) {
+    long liveBytes = BlobCluster.sumLengths(selectBlobs(volumeId).keySet());
+    return Path.of(
+        owner.getReport().disks().stream()
+            .filter(disk -> disk.liveBytes() == liveBytes)
+            .findAny()
+            .orElseThrow()
+            .directory());
+  }
+
+  private static DiskReport getDisk(FaultyNode owner, Path disk) {
+    return owner.getReport().disks().stream()
+        .filter(each -> each.directory().equals(disk.toString()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static VolumeReport getVolume(FaultyNode owner, int volumeId) {
+    return owner.getReport().volumes().stream()
+        .filter(each -> each.volumeId() == volumeId)
+        .findAny()
+        .orElse(new VolumeReport(volumeId, 0, 0, List.of(), 0, 0));
+  }
+
+  private void awaitCompleteReplicas() {
+    for (Volume volume : cluster.getMap().volumes()) {
+      waitUntil(() ->
+          cluster.nodes.stream()
+              .map(each -> getVolume(each, volume.id()))
+              .allMatch(report ->
+                  report.membershipVersion() == volume.membershipVersion()
+                      && report.unsyncedPeers().isEmpty()
+                      && report.corruptCount() == 0
+                      && report.fault() == null));
+    }
+  }
+
+  /** Takes the coordinator's steps for volume 1, and checks that the node alone has all blobs. */
+  private void restoreReplica() {
+    waitUntil(() -> getVolume(node, 1).fault() == StoreFault.LOST);
+    cluster.readmitReplicas(1, node.ref.id());
+    awaitCompleteReplicas();
+    cluster.finishReadmission(1);
+    cluster.assertStoredOn(node, contents);
+  }
+
+  private void changeDisk(DiskAction action, Path disk) {
+    client.callNode(
+        node, DiskRpc.CHANGE_DISK, new DiskRpc.ChangeDisk(node.ref.id(), action, disk.toString()));
+  }
+
+  private Path unmountDisk(Path disk) throws IOException {
+    Path unmounted = Files.move(disk, disk.resolveSibling(disk.getFileName() + "-unmounted"));
+    Files.createDirectory(disk);
+    return unmounted;
+  }
+
+  /** Writes until a write has met the fault of volume 1, and then expects three copies of each. */
+  private void assertWritesAvoidFirstVolume(Path disk, State expectedState) {
+    waitUntil(() -> {
+      contents.putAll(group.uploadMix(3));
+      return getDisk(node, disk).state() == expectedState && getVolume(node, 1).fault() != null;
+    });
+    BlobCluster.Client other = cluster.createClient();
+    for (int count = 0; count < 20; count++) {
+      assertThat(other.writeMix(2).keySet()).allMatch(blob -> blob.volumeId() == 2);
+    }
+    assertThat(other.getTwoCopyCount()).isZero();
+    other.assertReadable(contents);
+  }
+
+  @Test
+  void failedSyncsCloseOnlyTheirDiskAndItsVolumeRejoins() throws IOException {
+    startDisks(TIMEOUT_MILLIS);
+    Path disk = findDisk(node, 1);
+    node.syncFaults.put(
+        disk,
+        () -> {
+          throw new IOException("Input/output error");
+        });
+
+    assertWritesAvoidFirstVolume(disk, State.FAILED);
+    restoreReplica();
+
+    assertThat(getDisk(node, disk).reason()).contains("Input/output error");
+    assertThat(
+            node.metrics
+                .get("tessera.blob.disk.faulty")
+                .tag("disk", disk.toString())
+                .gauge()
+                .value())
+        .isOne();
+  }
+
+  @Test
+  void fullDiskRejectsOnlyItsVolume() throws IOException {
+    startDisks(TIMEOUT_MILLIS);
+    Path disk = findDisk(node, 1);
+    node.fullDirectories.add(disk);
+
+    assertWritesAvoidFirstVolume(disk, State.FULL);
+
+    assertThat(getVolume(node, 1).fault()).isEqualTo(StoreFault.FULL);
+    assertThat(node.getReport().freeBytes()).isPositive();
+  }
+
+  @Test
+  void stalledDiskRejectsOnlyItsVolume() throws IOException {
+    startDisks(TIMEOUT_MILLIS);
+    Path disk = findDisk(node, 1);
+    CountDownLatch recovery = new CountDownLatch(1);
+    node.syncFaults.put(disk, recovery::await);
+    try {
+      assertWritesAvoidFirstVolume(disk, State.SLOW);
+    } finally {
+      recovery.countDown();
+    }
+  }
+
+  @Test
+  void missingMountStaysEmptyUntilItIsReplaced() throws IOException {
+    startDisks(BlobCluster.NEVER_MILLIS);
+    Path disk = findDisk(node, 1);
+    node.stop();
+    unmountDisk(disk);
+    node.start();
+
+    assertWritesAvoidFirstVolume(disk, State.MISSING);
+    assertThatThrownBy(() -> changeDisk(DiskAction.ADD, disk))
+        .hasMessageContaining("tessera disk replace");
+    assertThat(disk).isEmptyDirectory();
+
+    changeDisk(DiskAction.REPLACE, disk);
+    restoreReplica();
+    assertThat(getDisk(node, disk).state()).isEqualTo(State.ONLINE);
+  }
+
+  @Test
+  void swappedDisksKeepTheirVolumes() throws IOException {
+    startDisks(TIMEOUT_MILLIS);
+    Path first = findDisk(node, 1);
+    Path second = findDisk(node, 2);
+    Path temporary = Files.move(first, directory.resolve("temporary"));
+    Files.move(second, first);
+    Files.move(temporary, second);
+
+    waitUntil(
+        () -> getDisk(node, second).liveBytes() == BlobCluster.sumLengths(selectBlobs(1).keySet()));
+    for (int volumeId : List.of(1, 2)) {
+      waitUntil(() -> {
+        if (getVolume(node, volumeId).fault() == StoreFault.LOST) {
+          cluster.readmitReplicas(volumeId, node.ref.id());
+        }
+        return getVolume(node, volumeId).fault() == null
+            && getVolume(node, volumeId).liveBytes() > 0;
+      });
+    }
+    awaitCompleteReplicas();
+    cluster.assertStoredOn(node, contents);
+  }
+
+  @Test
+  void oldCopyAndForeignDiskAreRefusedAndTheOldCopyCountsAsNoReplica() throws IOException {
+    startDisks(BlobCluster.NEVER_MILLIS);
+    Path disk = findDisk(node, 1);
+    node.stop();
+    Path copy = Files.createDirectory(directory.resolve("copy"));
+    PathUtils.copyDirectory(disk, copy);
+    node.start();
+    int blobCount = selectBlobs(1).size();
+    while (selectBlobs(1).size() == blobCount) {
+      contents.putAll(group.uploadMix(3));
+    }
+    node.stop();
+    DurableFiles.deleteDirectory(disk);
+    Files.createDirectory(disk);
+    PathUtils.copyDirectory(cluster.getNode(2).dataDirectories.getFirst(), disk);
+    node.start();
+    assertThat(getDisk(node, disk).reason()).contains("nodeId=2");
+    assertThatThrownBy(() -> changeDisk(DiskAction.REPLACE, disk)).hasMessageContaining("nodeId=2");
+
+    DurableFiles.deleteDirectory(disk);
+    Files.move(copy, disk);
+    waitUntil(() -> getDisk(node, disk).reason().contains("old copy"));
+    assertThat(getVolume(node, 1).fault()).isEqualTo(StoreFault.UNAVAILABLE);
+
+    changeDisk(DiskAction.ADD, disk);
+    restoreReplica();
+  }
+
+  @Test
+  void blobsOfThreeLostDisksAreReportedAndReturnWithOneOfThem() throws IOException {
+    startDisks(TIMEOUT_MILLIS);
+    Path disk = findDisk(node, 1);
+    List<Path> unmounted = new ArrayList<>();
+    for (FaultyNode each : cluster.nodes) {
+      unmounted.add(unmountDisk(findDisk(each, 1)));
+    }
+    waitUntil(() ->
+        cluster.nodes.stream().allMatch(each -> getVolume(each, 1).fault() == StoreFault.LOST));
+    cluster.readmitReplicas(1, 1, 2, 3);
+    for (FaultyNode each : cluster.nodes) {
+      waitUntil(() -> {
+        VolumeReport report = getVolume(each, 1);
+        assertThat(
+                report.membershipVersion() < 2
+                    || report.corruptCount() > 0
+                    || !report.unsyncedPeers().isEmpty())
+            .as("%s", report)
+            .isTrue();
+        return report.lostCount() == selectBlobs(1).size();
+      });
+    }
+    assertThat(client.listLostBlobs(node))
+        .containsExactlyInAnyOrderElementsOf(selectBlobs(1).keySet());
+
+    Files.delete(disk);
+    Files.move(unmounted.getFirst(), disk);
+
+    awaitCompleteReplicas();
+    waitUntil(
+        () -> getDisk(node, disk).state() == State.ONLINE && getDisk(node, disk).liveBytes() == 0);
+    cluster.nodes.forEach(each -> cluster.assertStoredOn(each, contents));
+  }
+
+  @Test
+  void singleDirectoryGainsADiskAndIsDrainedAndRemoved() throws IOException {
+    startCluster(3);
+    group = new FakeGroup(cluster, client);
+    node = cluster.getNode(1);
+    contents.putAll(group.uploadMix(20));
+    assertThatThrownBy(() -> changeDisk(DiskAction.DRAIN, node.nodeDirectory))
+        .hasMessageContaining("Add a disk first");
+    assertThat(node.directory.resolveSibling("disks")).doesNotExist();
+    Path added = createDirectory(node, "a");
+
+    changeDisk(DiskAction.ADD, added);
+    assertThatThrownBy(() -> changeDisk(DiskAction.REMOVE, node.nodeDirectory))
+        .hasMessageContaining("tessera disk drain");
+    changeDisk(DiskAction.DRAIN, node.nodeDirectory);
+    waitUntil(() -> getVolume(node, 1).fault() == StoreFault.LOST);
+    cluster.assertStoredOn(node, contents);
+    restoreReplica();
+    waitUntil(() -> getDisk(node, node.nodeDirectory).state() == State.DRAINED);
+    changeDisk(DiskAction.REMOVE, node.nodeDirectory);
+    node.stop();
+    node.start();
+
+    assertThat(node.directory).doesNotExist();
+    assertThat(node.getReport().disks())
+        .extracting(DiskReport::directory)
+        .containsExactly(added.toString());
+    cluster.assertStoredOn(node, contents);
+  }
+
+  @Test
+  void corruptTableMakesEveryVolumeRejoinWithoutCopying() throws IOException {
+    startDisks(BlobCluster.NEVER_MILLIS);
+    node.stop();
+    Files.writeString(node.directory.resolveSibling("disks").resolve("table"), "garbage");
+    node.start();
+
+    waitUntil(() -> getVolume(node, 2).fault() == StoreFault.LOST);
+    cluster.readmitReplicas(2, node.ref.id());
+    restoreReplica();
+
+    assertThat(node.getReport().repairedBytes()).isZero();
+  }
+}
