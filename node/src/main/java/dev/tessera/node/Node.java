@@ -84,7 +84,9 @@ final class Node {
     this.credentials = credentials;
     credentials.prepareTls(Addresses.resolve(description.listenAddress()));
     RpcLoop detectorLoop = RpcLoop.start("failure-detector", credentials);
-    detector = new HeartbeatDetector(detectorLoop.scheduler(), detectorLoop.client());
+    detector =
+        new HeartbeatDetector(
+            detectorLoop.scheduler(), detectorLoop.client(), detectorLoop.random().nextLong());
     detector.start();
     serverLoops = EventLoops.createGroup("rpc", serverThreadCount);
     server = new NettyRpcServer(serverLoops, description.listenAddress(), credentials);

@@ -45,10 +45,22 @@ public interface FailureDetector {
   /** Sends heartbeats to {@code address} until it responds once. */
   default void probePeer(String address) {}
 
+  /** Names the zones, so that the loss of one makes all of its members suspected at once. */
+  default void setZones(List<ZoneMember> members) {}
+
+  /**
+   * Probes all members of the zone of {@code address}, if that peer is silent, and a sample shows
+   * that most of the zone has failed but not all. Its callers would otherwise try them one by one.
+   */
+  default void probeZone(String address) {}
+
   /** Passes to {@code listener} each address that becomes suspected, or ceases to be. */
   default Subscription addListener(Executor executor, Consumer<String> listener) {
     return () -> {};
   }
+
+  /** {@code isLive} is false if the node is known to be down. */
+  record ZoneMember(String address, String zone, boolean isLive) {}
 
   /** The registration of a listener. */
   interface Subscription {

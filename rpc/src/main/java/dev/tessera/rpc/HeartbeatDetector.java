@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Silence is counted in ticks, so a pause of this process adds at most one tick. The timeout
  * grows with the recent delays of the peer and of this process, so a starved machine does not flap.
+ * A {@link ZoneMonitor} suspects all peers of a lost zone together.
  */
 public final class HeartbeatDetector implements FailureDetector {
   /** The transport responds to this method without a handler. */
@@ -74,6 +75,7 @@ public final class HeartbeatDetector implements FailureDetector {
   private final Map<String, PeerState> peers = new ConcurrentHashMap<>();
   private final List<Consumer<String>> listeners = new CopyOnWriteArrayList<>();
   private final HeartbeatLimiter limiter = new HeartbeatLimiter();
+  private final ZoneMonitor zones;
 
   /** Advances by {@link #TICK_MILLIS} per tick, however late the tick is. */
   private volatile long tickClockMillis;
@@ -87,6 +89,12 @@ public final class HeartbeatDetector implements FailureDetector {
 
   /** {@code heartbeatClient} belongs to {@code scheduler}, which should have little other work. */
   public HeartbeatDetector(Scheduler scheduler, RpcClient heartbeatClient) {
+    this(scheduler, heartbeatClient, 0);
+  }
+
+  /** Processes with different values of {@code seed} sample different members of a zone. */
+  public HeartbeatDetector(Scheduler scheduler, RpcClient heartbeatClient, long seed) {
+    this.zones = new ZoneMonitor(new ZonePeers(), seed);
     this.scheduler = scheduler;
     this.heartbeatClient = heartbeatClient;
   }
@@ -118,7 +126,7 @@ public final class HeartbeatDetector implements FailureDetector {
   public boolean isSuspected(String address) {
     PeerState peer = peers.get(address);
     if (peer == null || !peer.isSuspected) {
-      return false;
+      return zones.isSuspected(address);
     }
     peer.recordUse();
     peer.lastQueryMillis = tickClockMillis;
@@ -147,8 +155,21 @@ public final class HeartbeatDetector implements FailureDetector {
   @Override
   public void probePeer(String address) {
     PeerState peer = getPeer(address);
-    if (!peer.isSuspected && !peer.isProbed.getAndSet(true)) {
+    if (!peer.isSuspected && !zones.isSuspected(address) && !peer.isProbed.getAndSet(true)) {
       scheduler.execute(peer::sendHeartbeat);
+    }
+  }
+
+  @Override
+  public void setZones(List<ZoneMember> members) {
+    scheduler.execute(() -> zones.setZones(members));
+  }
+
+  @Override
+  public void probeZone(String address) {
+    PeerState peer = peers.get(address);
+    if (peer != null && (peer.isSuspected || peer.silenceMillis >= MIN_TIMEOUT_MILLIS)) {
+      scheduler.execute(() -> zones.sampleZone(address));
     }
   }
 
@@ -185,6 +206,7 @@ public final class HeartbeatDetector implements FailureDetector {
     long previousMillis = tickClockMillis;
     tickClockMillis = previousMillis + TICK_MILLIS;
     peers.values().forEach(PeerState::runTick);
+    zones.runTick();
     limiter.runTick(peers.values().stream().filter(peer -> peer.isSuspected).count());
   }
 
@@ -195,6 +217,41 @@ public final class HeartbeatDetector implements FailureDetector {
         sampleMillis < MAX_TIMEOUT_MILLIS
             ? Math.min((double) sampleMillis, (double) MAX_TIMEOUT_MILLIS / TIMEOUT_TO_DELAY_RATIO)
             : 0);
+  }
+
+  private CompletableFuture<?> callHeartbeat(String address) {
+    return heartbeatClient.call(
+        address, HEARTBEAT, Empty.INSTANCE, MAX_TIMEOUT_MILLIS + getStarvationMarginMillis());
+  }
+
+  private void notifyListeners(String address) {
+    listeners.forEach(listener -> listener.accept(address));
+  }
+
+  private final class ZonePeers implements ZoneMonitor.Peers {
+    @Override
+    public CompletableFuture<?> sendHeartbeat(String address) {
+      return callHeartbeat(address);
+    }
+
+    @Override
+    public double getAdaptiveTimeoutMillis(String address) {
+      PeerState peer = peers.get(address);
+      return peer == null ? Double.POSITIVE_INFINITY : TIMEOUT_TO_DELAY_RATIO * peer.delayMillis;
+    }
+
+    @Override
+    public void probePeer(String address) {
+      HeartbeatDetector.this.probePeer(address);
+    }
+
+    @Override
+    public void onSuspicionChanged(String address) {
+      PeerState peer = peers.get(address);
+      if (peer != null && !peer.isSuspected) {
+        notifyListeners(address);
+      }
+    }
   }
 
   /** Times are on the tick clock. Plain fields are confined to the scheduler. */
@@ -260,6 +317,7 @@ public final class HeartbeatDetector implements FailureDetector {
         if (isSuspected) {
           limiter.refillTokens();
         }
+        zones.recordResponse(address);
         setSuspected(false);
         lastResponseMillis = tickClockMillis;
         wasDisconnected = false;
@@ -268,7 +326,10 @@ public final class HeartbeatDetector implements FailureDetector {
       } else if (isResponseExpected()) {
         long previousMillis = silenceMillis;
         silenceMillis = previousMillis + TICK_MILLIS;
-        if (silenceMillis >= getTimeoutMillis()) {
+        if (!isSuspected && silenceMillis > TICK_MILLIS) {
+          zones.recordSilence(address, /* isRefused= */ false);
+        }
+        if (silenceMillis >= getTimeoutMillis() || zones.isSuspected(address)) {
           setSuspected(true);
         }
         // A call that is pending at one tick may have only just started.
@@ -326,8 +387,7 @@ public final class HeartbeatDetector implements FailureDetector {
               + Math.min(
                   silenceMillis / SILENCE_TO_HEARTBEAT_PERIOD_RATIO, MAX_HEARTBEAT_PERIOD_MILLIS);
       Futures.onComplete(
-          heartbeatClient.call(
-              address, HEARTBEAT, Empty.INSTANCE, MAX_TIMEOUT_MILLIS + getStarvationMarginMillis()),
+          callHeartbeat(address),
           _ -> {
             isProbed.set(false);
             hasResponded.set(true);
@@ -339,6 +399,9 @@ public final class HeartbeatDetector implements FailureDetector {
             if (RpcException.hasCode(failure, Code.DISCONNECTED) && !hasLaterResponse) {
               hasResponded.set(false);
               wasDisconnected = true;
+              if (!isSuspected) {
+                zones.recordSilence(address, /* isRefused= */ true);
+              }
               setSuspected(true);
             }
           });
@@ -347,7 +410,7 @@ public final class HeartbeatDetector implements FailureDetector {
     private void setSuspected(boolean suspected) {
       if (suspected != isSuspected) {
         isSuspected = suspected;
-        listeners.forEach(listener -> listener.accept(address));
+        notifyListeners(address);
         LOG.info(
             "Peer address={} has suspected={} after silenceMillis={}, disconnected={}, meanTickLatenessMicros={}",
             address,

@@ -44,6 +44,7 @@ final class PeerProber {
     if (map.version() != mapVersion) {
       mapVersion = map.version();
       peerAddresses = listPeerAddresses(map);
+      detector.setZones(map.listZoneMembers(self.ref().address()));
     }
     for (int count = 0; count < Math.min(peerAddresses.size(), MAX_PROBES_PER_ROUND); count++) {
       nextIndex = Math.floorMod(nextIndex, peerAddresses.size());

@@ -78,15 +78,9 @@ final class WriteTargets {
     }
   }
 
-  /**
-   * Has the failure detector check the zone of {@code node}. A lost zone would otherwise cost one
-   * failed write for each of its nodes.
-   */
+  /** Called when {@code node} has failed a write, which the rest of its zone may do too. */
   void probeZone(NodeRef node) {
-    String zone = directory.getIndex().getZone(node);
-    directory.getIndex().listReplicas().stream()
-        .filter(replica -> directory.getIndex().getZone(replica).equals(zone))
-        .forEach(replica -> client.getFailureDetector().probePeer(replica.address()));
+    client.getFailureDetector().probeZone(node.address());
   }
 
   private void scheduleProbe(int nodeId) {

@@ -10,7 +10,6 @@ import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.Empty;
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
@@ -70,12 +69,20 @@ class ZoneLossTest implements RpcClient {
   /** The first call to a node after a partition opens a connection, with a TLS handshake. */
   private final Set<Integer> calledNodeIds = new HashSet<>();
 
+  private final Set<Integer> writtenNodeIds = new HashSet<>();
+
   /** The latency of a call to a node that is up. */
   private LongSupplier latencyMillis = () -> 2;
 
   @BeforeEach
   void startDetector() {
     detector.start();
+    setMap(map);
+  }
+
+  private void setMap(ClusterMap newMap) {
+    map = newMap;
+    detector.setZones(map.listZoneMembers(""));
   }
 
   @ParameterizedTest
@@ -140,7 +147,7 @@ class ZoneLossTest implements RpcClient {
 
   @Test
   void writesThreeCopiesAfterEveryReplicaTimedOut() {
-    map = createMap(1);
+    setMap(createMap(1));
     latencyMillis = () -> 6_000;
     scheduler.schedule(5_500, () -> latencyMillis = () -> 300);
 
@@ -152,7 +159,7 @@ class ZoneLossTest implements RpcClient {
   @ParameterizedTest
   @CsvSource({"false, 1", "true, 1", "false, 256", "true, 256"})
   void failsEachWriteWithinItsTimeoutIfNoNodeIsReachable(boolean partition, int zoneSize) {
-    map = createMap(zoneSize);
+    setMap(createMap(zoneSize));
     dropsPackets = partition;
     isDown = _ -> true;
     List<CompletableFuture<Long>> latencies = new ArrayList<>();
@@ -172,7 +179,7 @@ class ZoneLossTest implements RpcClient {
 
   @Test
   void returnsToThreeCopiesAsQuicklyAfterEachDiskStall() {
-    map = createMap(1);
+    setMap(createMap(1));
     for (int round = 0; round < 8; round++) {
       double previousCount = getTwoCopyCount();
       slowDiskNodeId = 1;
@@ -185,17 +192,44 @@ class ZoneLossTest implements RpcClient {
   }
 
   @Test
-  @ExpectedFailure("A gateway probes every node of a zone after one has failed a write")
   void callsNoMoreNodesWhenALargerZoneIsCutOff() {
     assertThat(simulatePartition(ZONE_SIZE).cutNodeCount())
         .isLessThanOrEqualTo(2 * simulatePartition(ZONE_SIZE / 8).cutNodeCount());
   }
 
   @Test
-  @ExpectedFailure("A gateway connects to every suspected node as soon as their zone returns")
   void callsNoMoreNodesWhenALargerZoneIsReconnected() {
     assertThat(simulatePartition(ZONE_SIZE).reconnectionNodeCount())
         .isLessThanOrEqualTo(2 * simulatePartition(ZONE_SIZE / 8).reconnectionNodeCount());
+  }
+
+  @Test
+  void keepsAvoidingALostZoneOnceTheMapReportsIt() {
+    dropsPackets = true;
+    writeBlobs(1);
+    isDown = id -> id <= ZONE_SIZE;
+    assertThat(writeBlobs(5)).isLessThan(250);
+    List<NodeInfo> nodes =
+        map.nodes().stream()
+            .map(node -> node.withState(!isDown.test(node.ref().id()), node))
+            .toList();
+    setMap(new ClusterMap(2, nodes, List.of(), map.volumes()));
+    assertThat(writeBlobs(5)).isLessThan(50);
+  }
+
+  @Test
+  void callsFewNodesOfAZoneWhenOneOfThemFails() {
+    dropsPackets = true;
+    writeBlobs(1);
+    int failedId =
+        map.volumes().stream()
+            .map(volume -> volume.replicas().getFirst().id())
+            .filter(writtenNodeIds::contains)
+            .findFirst()
+            .orElseThrow();
+    isDown = id -> id == failedId;
+    assertThat(countCalledNodes(ZONE_SIZE)).isLessThan(ZONE_SIZE / 8);
+    assertThat(failedCallCount).isPositive();
   }
 
   /** The nodes of zone 0 that got a call in the 5 s after its cut, and after its reconnection. */
@@ -254,6 +288,9 @@ class ZoneLossTest implements RpcClient {
       String address, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
     CompletableFuture<R> result = new CompletableFuture<>();
     calledNodeIds.add(Integer.parseInt(address));
+    if (!(request instanceof Empty)) {
+      writtenNodeIds.add(Integer.parseInt(address));
+    }
     if (isDown.test(Integer.parseInt(address))) {
       failedCallCount++;
       RpcException failure =

@@ -1,5 +1,6 @@
 package dev.tessera.protocol.cluster;
 
+import dev.tessera.rpc.FailureDetector.ZoneMember;
 import dev.tessera.rpc.WireVersions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,16 @@ public record ClusterMap(
   /** Whether every node can read what wire format version {@code requiredVersion} has added. */
   public boolean allowsWireVersion(int requiredVersion) {
     return wireVersion >= requiredVersion;
+  }
+
+  /** Returns the storage nodes and witnesses, except the one at {@code ownAddress}. */
+  public List<ZoneMember> listZoneMembers(String ownAddress) {
+    return nodes.stream()
+        .filter(
+            node -> node.role() == NodeInfo.Role.STORAGE || node.role() == NodeInfo.Role.WITNESS)
+        .filter(node -> !node.ref().address().equals(ownAddress))
+        .map(node -> new ZoneMember(node.ref().address(), node.zone(), node.live()))
+        .toList();
   }
 
   /** Whether this map descends from a resume without a storage quorum. */

@@ -85,6 +85,7 @@ final class WitnessSelector {
         && (!current.equals(term.getNode().self()) || isExcluded(current))) {
       candidates.addAll(ranked);
     }
+    candidates.removeIf(term.getNode().rpc().getFailureDetector()::isSuspected);
     return probeInOrder(candidates.stream().limit(MAX_PROBE_COUNT).toList())
         .exceptionallyCompose(_ -> term.call(getOwnAddress(), WitnessRpc.IDENTIFY, Empty.INSTANCE));
   }
