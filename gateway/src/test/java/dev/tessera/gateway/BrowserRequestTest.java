@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class BrowserRequestTest extends GatewayFixture {
+class BrowserRequestTest extends EncryptionFixture {
   private static final String CREDENTIAL = "ADMIN/20300101/us-east-1/s3/aws4_request";
 
   @Test
@@ -46,6 +46,17 @@ class BrowserRequestTest extends GatewayFixture {
         .containsEntry("access-control-allow-origin", "*");
     s3.deleteBucketCors(request -> request.bucket(BUCKET));
     assertThat(sendPreflight("https://other.test", "GET", "").status()).isEqualTo(403);
+  }
+
+  @Test
+  void encryptsAFormUploadByItsFields() throws Exception {
+    String form =
+        createForm("2099", "{\"" + TYPE_HEADER + "\":\"AES256\"}", Map.of(TYPE_HEADER, "AES256"), "content");
+    assertThat(send(form).headers()).containsEntry(TYPE_HEADER, "AES256");
+    assertThat(getStoredMode("user/a;b.png")).isEqualTo(Mode.SSE_S3);
+    assertThat(getText("user/a;b.png")).isEqualTo("content");
+    assertThat(getOutcome(form.replaceFirst("\r\n", "\r\n" + TYPE_HEADER + ": AES256\r\n")))
+        .isEqualTo("501 NotImplemented");
   }
 
   @Test

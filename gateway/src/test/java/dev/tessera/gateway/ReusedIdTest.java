@@ -18,7 +18,7 @@ import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
  * request that libcurl has sent again, except for its connection, and its second attempt equals the
  * retry of another.
  */
-class ReusedIdTest extends GatewayFixture {
+class ReusedIdTest extends EncryptionFixture {
   private static final String UNKNOWN = "503 ServiceUnavailable";
   private static final String VERSIONING =
       "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>";
@@ -341,6 +341,19 @@ class ReusedIdTest extends GatewayFixture {
     assertThat(sendPut(2, "first")).isEqualTo("200");
     assertThat(List.of(sendPut(2, "second"), sendPut(3, "second"))).contains("200");
     assertThat(getText("key")).isEqualTo("second");
+  }
+
+  /** Both have the same ETag, so only their encryption shows that the second call has an effect. */
+  @Test
+  void doesNotTakeAPlaintextObjectForTheResultOfAnEncryptingCall() throws IOException {
+    sendPut(1, "first");
+    advanceSigningTime();
+
+    assertThat(sendPut(2, "first", MASTER_KEY)).isEqualTo(UNKNOWN);
+    advanceSigningTime();
+    assertThat(sendPut(1, "first", MASTER_KEY)).isEqualTo("200");
+    assertThat(sendPut(2, "first", MASTER_KEY)).isEqualTo("200");
+    assertThat(getStoredMode("key")).isEqualTo(Mode.SSE_S3);
   }
 
   private void sendOtherCalls(int callCount) throws IOException {

@@ -1,4 +1,5 @@
 package dev.tessera.simulation.mutant;
+import dev.tessera.simulation.KeyRotationSimulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -106,6 +107,14 @@ final class MutatedBuild extends ClassLoader {
             loadClass(DigestSimulation.class.getName())
                 .getMethod("findViolation", long.class, Path.class)
                 .invoke(null, seed, directory));
+  }
+
+  /** Like {@link #findViolation}, for the {@link KeyRotationSimulation}. */
+  String findKeyRotationViolation(List<Rule> removedRules, long seed) {
+    return invokeSimulation(
+        removedRules,
+        seed,
+        () -> loadClass(KeyRotationSimulation.class.getName()).getMethod("findViolation", long.class).invoke(null, seed));
   }
 
   private static String invokeSimulation(

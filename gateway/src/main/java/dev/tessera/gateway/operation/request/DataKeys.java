@@ -1,4 +1,5 @@
 package dev.tessera.gateway.operation.request;
+import java.util.stream.Stream;
 
 import dev.tessera.gateway.encryption.CustomerKey;
 import dev.tessera.gateway.encryption.DataKey;
@@ -135,6 +136,6 @@ public record DataKeys(EncryptionSettings settings, MetadataClient metadata) {
     List<String> protocols = request.exchange.getRequest().headers().getAll("x-forwarded-proto");
     return settings.trustsTlsProxy()
         && !protocols.isEmpty()
-        && protocols.stream().allMatch("https"::equalsIgnoreCase);
+        && protocols.stream().flatMap(line -> Stream.of(line.split(",", -1))).allMatch(protocol -> protocol.trim().equalsIgnoreCase("https"));
   }
 }

@@ -1,4 +1,5 @@
 package dev.tessera.gateway.operation.object;
+import dev.tessera.protocol.object.WrappedKey;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -69,7 +70,7 @@ class CompletionTest {
         IntStream.rangeClosed(1, MultipartUploads.MAX_PART_NUMBER)
             .mapToObj(number ->
                 new PartRecord(
-                    number, summary, blobs, new ObjectChecksum("SHA512", "A".repeat(88))))
+                    number, summary, blobs, new ObjectChecksum("SHA512", "A".repeat(128)), new byte[16]))
             .toList();
     return new Completion(
             parts.stream()
@@ -78,7 +79,7 @@ class CompletionTest {
         .assembleObject(
             new Upload(
                 ObjectKey.of(1, "key"),
-                new UploadRecord("1", 0, List.of(), List.of(), null, null),
+                new UploadRecord("1", 0, List.of(), List.of(), null, null).withKey(new WrappedKey(new byte[40], 0)),
                 parts),
             S3Request.parse(
                 new RequestHead(HttpMethod.POST, "/photos/key", true, new RequestHeaders()), null),
