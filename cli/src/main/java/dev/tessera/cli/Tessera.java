@@ -7,6 +7,7 @@ import dev.tessera.cli.admin.DecommissionCommand;
 import dev.tessera.cli.admin.DiskCommand;
 import dev.tessera.cli.admin.GroupRestartCommand;
 import dev.tessera.cli.admin.KeyCommand;
+import dev.tessera.cli.admin.MasterKeyCommand;
 import dev.tessera.cli.admin.StateCommand;
 import dev.tessera.cli.admin.StatusCommand;
 import dev.tessera.cli.admin.TaskCommand;
@@ -57,6 +58,7 @@ public final class Tessera {
           StateCommand.class,
           GroupRestartCommand.Parent.class,
           CredentialsCommand.class,
+          MasterKeyCommand.class,
           UpgradeCommand.class,
           GatewayNode.class,
           WitnessNode.class,

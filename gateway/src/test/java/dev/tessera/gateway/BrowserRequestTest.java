@@ -51,7 +51,11 @@ class BrowserRequestTest extends EncryptionFixture {
   @Test
   void encryptsAFormUploadByItsFields() throws Exception {
     String form =
-        createForm("2099", "{\"" + TYPE_HEADER + "\":\"AES256\"}", Map.of(TYPE_HEADER, "AES256"), "content");
+        createForm(
+            "2099",
+            "{\"" + TYPE_HEADER + "\":\"AES256\"}",
+            Map.of(TYPE_HEADER, "AES256"),
+            "content");
     assertThat(send(form).headers()).containsEntry(TYPE_HEADER, "AES256");
     assertThat(getStoredMode("user/a;b.png")).isEqualTo(Mode.SSE_S3);
     assertThat(getText("user/a;b.png")).isEqualTo("content");

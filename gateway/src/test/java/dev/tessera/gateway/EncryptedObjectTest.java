@@ -38,7 +38,8 @@ class EncryptedObjectTest extends EncryptionFixture {
   void returnsEveryRangeOfEverySize(Mode mode) {
     SplittableRandom random = new SplittableRandom(1);
     for (int size :
-        List.of(0, 1, 1008, 1009, SEGMENT, SEGMENT + 1, 65_536, 256 << 10, BLOB, BLOB + 1, 17 * MIB)) {
+        List.of(
+            0, 1, 1008, 1009, SEGMENT, SEGMENT + 1, 65_536, 256 << 10, BLOB, BLOB + 1, 17 * MIB)) {
       byte[] content = createRandomBytes(size);
       put("key", content, mode.writeHeaders);
 
@@ -47,7 +48,8 @@ class EncryptedObjectTest extends EncryptionFixture {
       for (int index = 0; index < 16 && size > 0; index++) {
         int start = drawOffset(random, size);
         int last = Math.max(start, drawOffset(random, size));
-        assertThat(get("key", joinHeaders(mode.readHeaders, "Range", "bytes=" + start + "-" + last)))
+        assertThat(
+                get("key", joinHeaders(mode.readHeaders, "Range", "bytes=" + start + "-" + last)))
             .as("size=%d start=%d last=%d", size, start, last)
             .isEqualTo(Arrays.copyOfRange(content, start, last + 1));
       }
@@ -70,7 +72,8 @@ class EncryptedObjectTest extends EncryptionFixture {
     assertThat(formatRow("inline").contains(SECRET)).isEqualTo(mode == Mode.PLAINTEXT);
     assertThat(blobs.blobs.values())
         .isNotEmpty()
-        .allMatch(blob -> new String(blob, ISO_8859_1).contains(SECRET) == (mode == Mode.PLAINTEXT));
+        .allMatch(
+            blob -> new String(blob, ISO_8859_1).contains(SECRET) == (mode == Mode.PLAINTEXT));
   }
 
   @Test
@@ -102,20 +105,43 @@ class EncryptedObjectTest extends EncryptionFixture {
     assertThat(response.sseCustomerKeyMD5()).isEqualTo(CUSTOMER_KEY[5]);
     assertThat(put("same", content, CUSTOMER_KEY).eTag()).isEqualTo(response.eTag());
     assertThat(put("other", content, OTHER_KEY).eTag()).isNotEqualTo(response.eTag());
-    assertThat(s3.headObject(request -> request.bucket(BUCKET).key("key").checksumMode(ChecksumMode.ENABLED).overrideConfiguration(addHeaders(CUSTOMER_KEY))).checksumCRC32())
+    assertThat(
+            s3.headObject(request ->
+                    request
+                        .bucket(BUCKET)
+                        .key("key")
+                        .checksumMode(ChecksumMode.ENABLED)
+                        .overrideConfiguration(addHeaders(CUSTOMER_KEY)))
+                .checksumCRC32())
         .isEqualTo(checksum);
-    assertThat(s3.getObjectAttributes(request -> request.bucket(BUCKET).key("key").objectAttributes(ObjectAttributes.CHECKSUM).overrideConfiguration(addHeaders(CUSTOMER_KEY))).checksum().checksumCRC32())
+    assertThat(
+            s3.getObjectAttributes(request ->
+                    request
+                        .bucket(BUCKET)
+                        .key("key")
+                        .objectAttributes(ObjectAttributes.CHECKSUM)
+                        .overrideConfiguration(addHeaders(CUSTOMER_KEY)))
+                .checksum()
+                .checksumCRC32())
         .isEqualTo(checksum);
     assertThat(send(sign("GET", URL, "", CUSTOMER_KEY)).headers())
         .containsEntry("vary", "x-amz-server-side-encryption-customer-key");
   }
 
   @ParameterizedTest
-  @CsvSource({"'', Accept, */*", "'', If-None-Match, *", "'', If-Match, other", "'', Range, bytes=9-", "?attributes, x-amz-object-attributes, ETag"})
-  void answersNoReadWithoutTheCustomerKey(String query, String name, String value) throws IOException {
+  @CsvSource({
+    "'', Accept, */*",
+    "'', If-None-Match, *",
+    "'', If-Match, other",
+    "'', Range, bytes=9-",
+    "?attributes, x-amz-object-attributes, ETag"
+  })
+  void answersNoReadWithoutTheCustomerKey(String query, String name, String value)
+      throws IOException {
     put("key", new byte[0], CUSTOMER_KEY);
 
-    assertThat(getOutcome(sign("GET", URL + query, "", name, value))).isEqualTo("400 InvalidRequest");
+    assertThat(getOutcome(sign("GET", URL + query, "", name, value)))
+        .isEqualTo("400 InvalidRequest");
     assertThat(getOutcome(sign("GET", URL + query, "", joinHeaders(OTHER_KEY, name, value))))
         .isEqualTo("403 AccessDenied");
   }
@@ -152,11 +178,16 @@ class EncryptedObjectTest extends EncryptionFixture {
 
   @Test
   void rejectsOtherMethods() throws IOException {
-    assertThat(getOutcome(sign("PUT", URL, "", TYPE_HEADER, "aws:kms"))).isEqualTo("501 NotImplemented");
-    assertThat(getOutcome(sign("PUT", URL, "", TYPE_HEADER + "-context", "e30="))).isEqualTo("501 NotImplemented");
-    assertThat(getOutcome(sign("PUT", URL, "", TYPE_HEADER, "aes256"))).isEqualTo("400 InvalidArgument");
-    assertThat(getOutcome(sign("PUT", URL, "", TYPE_HEADER + "-aws-kms-key-id", "1"))).isEqualTo("400 InvalidArgument");
-    assertThat(getOutcome(sign("PUT", URL, "", joinHeaders(CUSTOMER_KEY, MASTER_KEY)))).isEqualTo("400 InvalidArgument");
+    assertThat(getOutcome(sign("PUT", URL, "", TYPE_HEADER, "aws:kms")))
+        .isEqualTo("501 NotImplemented");
+    assertThat(getOutcome(sign("PUT", URL, "", TYPE_HEADER + "-context", "e30=")))
+        .isEqualTo("501 NotImplemented");
+    assertThat(getOutcome(sign("PUT", URL, "", TYPE_HEADER, "aes256")))
+        .isEqualTo("400 InvalidArgument");
+    assertThat(getOutcome(sign("PUT", URL, "", TYPE_HEADER + "-aws-kms-key-id", "1")))
+        .isEqualTo("400 InvalidArgument");
+    assertThat(getOutcome(sign("PUT", URL, "", joinHeaders(CUSTOMER_KEY, MASTER_KEY))))
+        .isEqualTo("400 InvalidArgument");
     assertThat(metadata.objects).isEmpty();
   }
 
@@ -179,7 +210,8 @@ class EncryptedObjectTest extends EncryptionFixture {
     put("key", new byte[5_000], MASTER_KEY);
     masterKeys = MasterKeys.generate();
 
-    for (String request : List.of(sign("GET", URL, ""), sign("PUT", "/photos/new", SECRET, MASTER_KEY))) {
+    for (String request :
+        List.of(sign("GET", URL, ""), sign("PUT", "/photos/new", SECRET, MASTER_KEY))) {
       RawConnection.Response response = send(request);
       assertThat(response.getOutcome()).isEqualTo("503 ServiceUnavailable");
       assertThat(response.body()).contains(MasterKey.formatId(activeKeyId));
@@ -207,7 +239,8 @@ class EncryptedObjectTest extends EncryptionFixture {
     assertThat(getOutcome(sign("GET", URL, "", "Range", "bytes=0-9"))).isEqualTo("206");
 
     blobs.blobs.put(refs.getFirst(), blobs.blobs.get(refs.getLast()));
-    assertThat(getOutcome(sign("GET", URL, "", "Range", "bytes=0-9"))).isEqualTo("500 InternalError");
+    assertThat(getOutcome(sign("GET", URL, "", "Range", "bytes=0-9")))
+        .isEqualTo("500 InternalError");
   }
 
   @ParameterizedTest
@@ -235,7 +268,8 @@ class EncryptedObjectTest extends EncryptionFixture {
     String checksum = put("key", content, source.writeHeaders).checksumCRC32();
     List<BlobRef> sourceBlobs = getRow("key").content().blobs();
     for (String target : List.of("copy", "key")) {
-      RawConnection.Response response = copyKey(target, joinHeaders(source.sourceHeaders, requested.writeHeaders));
+      RawConnection.Response response =
+          copyKey(target, joinHeaders(source.sourceHeaders, requested.writeHeaders));
 
       assertThat(response.body()).contains(checksum);
       assertThat(response.headers().containsKey(TYPE_HEADER)).isEqualTo(expected == Mode.SSE_S3);
@@ -250,7 +284,9 @@ class EncryptedObjectTest extends EncryptionFixture {
     byte[] content = createRandomBytes(MIB);
     put("key", content, CUSTOMER_KEY);
     assertThat(copyKey("key", OTHER_KEY).getOutcome()).isEqualTo("400 InvalidRequest");
-    assertThat(copyKey("key", joinHeaders(OTHER_KEY, createKeyHeaders("x-amz-copy-source-", 2))).getOutcome())
+    assertThat(
+            copyKey("key", joinHeaders(OTHER_KEY, createKeyHeaders("x-amz-copy-source-", 2)))
+                .getOutcome())
         .isEqualTo("403 AccessDenied");
 
     assertThat(copyKey("key", joinHeaders(OTHER_KEY, SOURCE_KEY)).getOutcome()).isEqualTo("200");
@@ -266,7 +302,8 @@ class EncryptedObjectTest extends EncryptionFixture {
     assertThat(send(sign("GET", "/photos?encryption", "")).body()).contains("AES256");
     put("new", SECRET);
     put("customer", new byte[1], CUSTOMER_KEY);
-    assertThat(getOutcome(sign("PUT", URL, "", "x-amz-copy-source", "photos/key"))).isEqualTo("200");
+    assertThat(getOutcome(sign("PUT", URL, "", "x-amz-copy-source", "photos/key")))
+        .isEqualTo("200");
     assertThat(getOutcome(sign("DELETE", "/photos?encryption", ""))).isEqualTo("204");
     put("later", SECRET);
 
@@ -288,7 +325,9 @@ class EncryptedObjectTest extends EncryptionFixture {
     "</Rule>, <BucketKeyEnabled>true</BucketKeyEnabled></Rule>, 200"
   })
   void checksTheConfiguration(String text, String replacement, String outcome) throws IOException {
-    assertThat(getOutcome(sign("PUT", "/photos?encryption", DEFAULT_DOCUMENT.replace(text, replacement))))
+    assertThat(
+            getOutcome(
+                sign("PUT", "/photos?encryption", DEFAULT_DOCUMENT.replace(text, replacement))))
         .isEqualTo(outcome);
   }
 
@@ -299,11 +338,31 @@ class EncryptedObjectTest extends EncryptionFixture {
   }
 
   private RawConnection.Response copyKey(String target, String[] headers) throws IOException {
-    return send(sign("PUT", "/photos/" + target, "", joinHeaders(headers, "x-amz-copy-source", "photos/key", "x-amz-metadata-directive", "REPLACE")));
+    return send(
+        sign(
+            "PUT",
+            "/photos/" + target,
+            "",
+            joinHeaders(
+                headers,
+                "x-amz-copy-source",
+                "photos/key",
+                "x-amz-metadata-directive",
+                "REPLACE")));
   }
 
   private String sendAttempt(int number, Mode mode) throws IOException {
-    return getOutcome(sign("PUT", URL, SECRET, joinHeaders(mode.writeHeaders, "amz-sdk-invocation-id", "e5ba0094-4166-4fd2-8ba4-2a8fbdbb3b2b", "amz-sdk-request", "attempt=" + number + "; max=5")));
+    return getOutcome(
+        sign(
+            "PUT",
+            URL,
+            SECRET,
+            joinHeaders(
+                mode.writeHeaders,
+                "amz-sdk-invocation-id",
+                "e5ba0094-4166-4fd2-8ba4-2a8fbdbb3b2b",
+                "amz-sdk-request",
+                "attempt=" + number + "; max=5")));
   }
 
   private String formatRow(String key) {

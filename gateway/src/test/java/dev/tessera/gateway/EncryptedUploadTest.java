@@ -28,34 +28,70 @@ class EncryptedUploadTest extends EncryptionFixture {
   void joinsUploadedCopiedAndReplacedParts(Mode mode) {
     byte[] content = createRandomBytes(2 * PART_BYTES);
     String checksum =
-        s3.putObject(request -> request.bucket(BUCKET).key("source").overrideConfiguration(addHeaders(CUSTOMER_KEY)), RequestBody.fromBytes(content))
+        s3.putObject(
+                request ->
+                    request
+                        .bucket(BUCKET)
+                        .key("source")
+                        .overrideConfiguration(addHeaders(CUSTOMER_KEY)),
+                RequestBody.fromBytes(content))
             .checksumCRC32();
     String id = createUpload(joinHeaders(mode.writeHeaders, FULL_CRC));
     uploadPart(id, 1, new byte[PART_BYTES], mode.readHeaders);
     CompletedPart first = uploadPart(id, 1, Arrays.copyOf(content, PART_BYTES), mode.readHeaders);
     var copy =
-        s3.uploadPartCopy(request -> request.sourceBucket(BUCKET).sourceKey("source").copySourceRange("bytes=" + PART_BYTES + "-" + (content.length - 1))
-                    .destinationBucket(BUCKET).destinationKey("key").uploadId(id).partNumber(4)
+        s3.uploadPartCopy(request ->
+                request
+                    .sourceBucket(BUCKET)
+                    .sourceKey("source")
+                    .copySourceRange("bytes=" + PART_BYTES + "-" + (content.length - 1))
+                    .destinationBucket(BUCKET)
+                    .destinationKey("key")
+                    .uploadId(id)
+                    .partNumber(4)
                     .overrideConfiguration(addHeaders(joinHeaders(mode.readHeaders, SOURCE_KEY))))
             .copyPartResult();
     List<CompletedPart> parts =
         List.of(
             first,
-            CompletedPart.builder().partNumber(4).eTag(copy.eTag()).checksumCRC32(copy.checksumCRC32()).build(),
+            CompletedPart.builder()
+                .partNumber(4)
+                .eTag(copy.eTag())
+                .checksumCRC32(copy.checksumCRC32())
+                .build(),
             uploadPart(id, 9, new byte[0], mode.readHeaders));
-    assertThat(listParts(id, mode.readHeaders)).map(Part::checksumCRC32).startsWith(first.checksumCRC32());
+    assertThat(listParts(id, mode.readHeaders))
+        .map(Part::checksumCRC32)
+        .startsWith(first.checksumCRC32());
 
     for (int repetition = 0; repetition < 2; repetition++) {
-      assertThat(completeUpload(id, parts, joinHeaders(mode.readHeaders, "x-amz-checksum-crc32", checksum)).checksumCRC32())
+      assertThat(
+              completeUpload(
+                      id, parts, joinHeaders(mode.readHeaders, "x-amz-checksum-crc32", checksum))
+                  .checksumCRC32())
           .isEqualTo(checksum);
     }
     assertThat(getStoredMode("key")).isEqualTo(mode);
     assertThat(getRow("key").checksum().value().equals(checksum)).isEqualTo(mode == Mode.SSE_S3);
     assertThat(get("key", mode.readHeaders)).isEqualTo(content);
-    assertThat(get("key", joinHeaders(mode.readHeaders, "Range", "bytes=" + (PART_BYTES - 3) + "-" + (PART_BYTES + 3))))
+    assertThat(
+            get(
+                "key",
+                joinHeaders(
+                    mode.readHeaders,
+                    "Range",
+                    "bytes=" + (PART_BYTES - 3) + "-" + (PART_BYTES + 3))))
         .isEqualTo(Arrays.copyOfRange(content, PART_BYTES - 3, PART_BYTES + 4));
-    var second = s3.getObjectAsBytes(request -> request.bucket(BUCKET).key("key").partNumber(2).checksumMode(ChecksumMode.ENABLED).overrideConfiguration(addHeaders(mode.readHeaders)));
-    assertThat(second.asByteArray()).isEqualTo(Arrays.copyOfRange(content, PART_BYTES, content.length));
+    var second =
+        s3.getObjectAsBytes(request ->
+            request
+                .bucket(BUCKET)
+                .key("key")
+                .partNumber(2)
+                .checksumMode(ChecksumMode.ENABLED)
+                .overrideConfiguration(addHeaders(mode.readHeaders)));
+    assertThat(second.asByteArray())
+        .isEqualTo(Arrays.copyOfRange(content, PART_BYTES, content.length));
     assertThat(second.response().checksumCRC32()).isEqualTo(copy.checksumCRC32());
   }
 
@@ -117,20 +153,47 @@ class EncryptedUploadTest extends EncryptionFixture {
   }
 
   private String createUpload(String[] headers) {
-    return s3.createMultipartUpload(request -> request.bucket(BUCKET).key("key").overrideConfiguration(addHeaders(headers))).uploadId();
+    return s3.createMultipartUpload(
+            request -> request.bucket(BUCKET).key("key").overrideConfiguration(addHeaders(headers)))
+        .uploadId();
   }
 
   private CompletedPart uploadPart(String id, int number, byte[] content, String[] headers) {
     var response =
-        s3.uploadPart(request -> request.bucket(BUCKET).key("key").uploadId(id).partNumber(number).overrideConfiguration(addHeaders(headers)), RequestBody.fromBytes(content));
-    return CompletedPart.builder().partNumber(number).eTag(response.eTag()).checksumCRC32(response.checksumCRC32()).build();
+        s3.uploadPart(
+            request ->
+                request
+                    .bucket(BUCKET)
+                    .key("key")
+                    .uploadId(id)
+                    .partNumber(number)
+                    .overrideConfiguration(addHeaders(headers)),
+            RequestBody.fromBytes(content));
+    return CompletedPart.builder()
+        .partNumber(number)
+        .eTag(response.eTag())
+        .checksumCRC32(response.checksumCRC32())
+        .build();
   }
 
   private List<Part> listParts(String id, String[] headers) {
-    return s3.listParts(request -> request.bucket(BUCKET).key("key").uploadId(id).overrideConfiguration(addHeaders(headers))).parts();
+    return s3.listParts(request ->
+            request
+                .bucket(BUCKET)
+                .key("key")
+                .uploadId(id)
+                .overrideConfiguration(addHeaders(headers)))
+        .parts();
   }
 
-  private CompleteMultipartUploadResponse completeUpload(String id, List<CompletedPart> parts, String[] headers) {
-    return s3.completeMultipartUpload(request -> request.bucket(BUCKET).key("key").uploadId(id).multipartUpload(upload -> upload.parts(parts)).overrideConfiguration(addHeaders(headers)));
+  private CompleteMultipartUploadResponse completeUpload(
+      String id, List<CompletedPart> parts, String[] headers) {
+    return s3.completeMultipartUpload(request ->
+        request
+            .bucket(BUCKET)
+            .key("key")
+            .uploadId(id)
+            .multipartUpload(upload -> upload.parts(parts))
+            .overrideConfiguration(addHeaders(headers)));
   }
 }

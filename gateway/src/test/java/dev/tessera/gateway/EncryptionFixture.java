@@ -26,7 +26,9 @@ abstract class EncryptionFixture extends GatewayFixture {
   static final String DEFAULT_DOCUMENT =
       "<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault><SSEAlgorithm>AES256</SSEAlgorithm></ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>";
 
-  /** The ways to store an object, with the headers of its writes, of its reads, and of its copies. */
+  /**
+   * The ways to store an object, with the headers of its writes, of its reads, and of its copies.
+   */
   @SuppressWarnings("ImmutableEnumChecker")
   enum Mode {
     PLAINTEXT(NO_HEADERS, NO_HEADERS, NO_HEADERS),
@@ -63,10 +65,14 @@ abstract class EncryptionFixture extends GatewayFixture {
     String name = prefix + "server-side-encryption-customer-";
     Base64.Encoder encoder = Base64.getEncoder();
     return new String[] {
-      name + "algorithm", "AES256",
-      name + "key", encoder.encodeToString(key),
-      name + "key-MD5", encoder.encodeToString(Digests.create("MD5").digest(key)),
-      "X-Forwarded-Proto", "https"
+      name + "algorithm",
+      "AES256",
+      name + "key",
+      encoder.encodeToString(key),
+      name + "key-MD5",
+      encoder.encodeToString(Digests.create("MD5").digest(key)),
+      "X-Forwarded-Proto",
+      "https"
     };
   }
 

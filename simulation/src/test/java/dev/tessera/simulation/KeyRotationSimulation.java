@@ -98,10 +98,14 @@ public final class KeyRotationSimulation {
     List<Mutation.RewrapKey> mutations =
         page.keys().stream()
             .map(stored ->
-                new Mutation.RewrapKey(stored, new WrappedKey(stored.wrappedKey().bytes(), NEW_KEY_ID)))
+                new Mutation.RewrapKey(
+                    stored, new WrappedKey(stored.wrappedKey().bytes(), NEW_KEY_ID)))
             .toList();
     EncryptionRpc.RewrapResult result =
-        callNode(leader, EncryptionRpc.REWRAP_KEYS, new EncryptionRpc.RewrapRequest(group.getId(), mutations));
+        callNode(
+            leader,
+            EncryptionRpc.REWRAP_KEYS,
+            new EncryptionRpc.RewrapRequest(group.getId(), mutations));
     return result != null && result.appliedCount() == mutations.size() ? page.next() : cursor;
   }
 
@@ -122,7 +126,8 @@ public final class KeyRotationSimulation {
 
   private void putObject(ObjectKey key, int masterKeyId) {
     String etag = "e" + ++lastEtag;
-    Encryption encryption = new Encryption(new WrappedKey(etag.getBytes(UTF_8), masterKeyId), List.of());
+    Encryption encryption =
+        new Encryption(new WrappedKey(etag.getBytes(UTF_8), masterKeyId), List.of());
     ObjectRecord object =
         new ObjectRecord(
             new ObjectSummary(0, 0, etag),
@@ -144,13 +149,19 @@ public final class KeyRotationSimulation {
     for (GatewayNode gateway : cluster.getGateways()) {
       for (ObjectKey key : KeySpace.KEYS) {
         Optional<ObjectRecord> object =
-            awaitResult(gateway.sendRequest(client -> client.getObject(key, Requester.ALWAYS_WAITING)));
+            awaitResult(
+                gateway.sendRequest(client -> client.getObject(key, Requester.ALWAYS_WAITING)));
         WrappedKey stored = object.orElseThrow().content().findKey();
-        if (!stored.equals(new WrappedKey(object.get().summary().etag().getBytes(UTF_8), masterKeyId))) {
+        if (!stored.equals(
+            new WrappedKey(object.get().summary().etag().getBytes(UTF_8), masterKeyId))) {
           simulator.reportViolation(
               Invariant.CORRECT_RESULT,
               "key=%s with etag=%s has the key of etag=%s under masterKeyId=%d"
-                  .formatted(key, object.get().summary().etag(), new String(stored.bytes(), UTF_8), stored.masterKeyId()));
+                  .formatted(
+                      key,
+                      object.get().summary().etag(),
+                      new String(stored.bytes(), UTF_8),
+                      stored.masterKeyId()));
         }
       }
     }
@@ -161,12 +172,14 @@ public final class KeyRotationSimulation {
     Scheduler thread = node.getProcess().getServerThread();
     return awaitResult(
         CompletableFuture.completedFuture(node.createClient(thread))
-            .thenComposeAsync(client -> client.call(node.getAddress(), method, request, 5_000), thread));
+            .thenComposeAsync(
+                client -> client.call(node.getAddress(), method, request, 5_000), thread));
   }
 
   /** Returns null if {@code future} fails. */
   private <T> T awaitResult(CompletableFuture<T> future) {
-    simulator.runUntil(Invariant.LIVENESS, TIMEOUT_MILLIS, () -> future.isDone() ? null : "a call is pending");
+    simulator.runUntil(
+        Invariant.LIVENESS, TIMEOUT_MILLIS, () -> future.isDone() ? null : "a call is pending");
     return future.exceptionally(_ -> null).join();
   }
 }

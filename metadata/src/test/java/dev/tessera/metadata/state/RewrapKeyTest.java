@@ -35,13 +35,17 @@ class RewrapKeyTest {
 
   @Test
   void findsEveryVersionWhileTheLatestOnesChange() {
-    group.write(createPut("key", "null", OLD_ID), createPut("customer", "c", WrappedKey.CUSTOMER_KEY_ID), TestGroup.createPut("plain", "p"));
+    group.write(
+        createPut("key", "null", OLD_ID),
+        createPut("customer", "c", WrappedKey.CUSTOMER_KEY_ID),
+        TestGroup.createPut("plain", "p"));
     group.changeSettings(settings -> settings.withVersioning(BucketSettings.Versioning.ENABLED));
     for (int index = 1; index < ROW_COUNT; index++) {
       group.write(createPut("key", "v" + index, OLD_ID));
     }
 
-    List<StoredKey> keys = listKeys(false, NEW_ID, () -> group.write(createPut("key", "later", NEW_ID)));
+    List<StoredKey> keys =
+        listKeys(false, NEW_ID, () -> group.write(createPut("key", "later", NEW_ID)));
     assertThat(keys).hasSize(ROW_COUNT);
     assertThat(rewrapKeys(keys)).containsOnly(MutationStatus.OK);
     assertThat(listKeys(false, NEW_ID, () -> {})).isEmpty();
@@ -51,12 +55,16 @@ class RewrapKeyTest {
   void findsEveryUploadOfAKey() {
     for (int index = 0; index < ROW_COUNT; index++) {
       UploadRecord upload = new UploadRecord("u" + index, 0, List.of(), List.of(), null, null);
-      group.write(new Mutation.CreateUpload(createKey("key"), upload.withKey(new WrappedKey(new byte[1], OLD_ID))));
+      group.write(
+          new Mutation.CreateUpload(
+              createKey("key"), upload.withKey(new WrappedKey(new byte[1], OLD_ID))));
     }
 
     List<StoredKey> keys = listKeys(true, NEW_ID, () -> {});
     group.write(new Mutation.AbortUpload(createKey("key"), "u0"));
-    assertThat(rewrapKeys(keys)).hasSize(ROW_COUNT).containsOnlyOnce(MutationStatus.PRECONDITION_FAILED);
+    assertThat(rewrapKeys(keys))
+        .hasSize(ROW_COUNT)
+        .containsOnlyOnce(MutationStatus.PRECONDITION_FAILED);
     assertThat(listKeys(true, NEW_ID, () -> {})).isEmpty();
     assertThat(listKeys(true, OLD_ID, () -> {})).hasSize(ROW_COUNT - 1);
   }
@@ -84,7 +92,9 @@ class RewrapKeyTest {
     List<StoredKey> keys = new ArrayList<>();
     Cursor cursor = Cursor.ofKey(ObjectKey.MIN);
     while (!cursor.key().equals(ObjectKey.MAX)) {
-      KeyPage page = OutdatedKeys.listPage(group.store, new ListRequest(1, cursor, ObjectKey.MAX, listsUploads, activeKeyId));
+      KeyPage page =
+          OutdatedKeys.listPage(
+              group.store, new ListRequest(1, cursor, ObjectKey.MAX, listsUploads, activeKeyId));
       keys.addAll(page.keys());
       cursor = page.next();
       afterPage.run();
@@ -95,13 +105,18 @@ class RewrapKeyTest {
   private List<MutationStatus> rewrapKeys(List<StoredKey> keys) {
     return group.write(
         keys.stream()
-            .map(stored -> new Mutation.RewrapKey(stored, new WrappedKey(stored.wrappedKey().bytes(), NEW_ID)))
+            .map(stored ->
+                new Mutation.RewrapKey(stored, new WrappedKey(stored.wrappedKey().bytes(), NEW_ID)))
             .toArray(Mutation[]::new));
   }
 
   private static Mutation createPut(String name, String etag, int masterKeyId) {
     ObjectRecord object = TestGroup.createObject(etag, etag.hashCode());
-    Encryption encryption = new Encryption(new WrappedKey(etag.getBytes(UTF_8), masterKeyId), List.of());
-    return new Mutation.PutObject(createKey(name), object.withContent(object.content().withEncryption(encryption)), Condition.NONE);
+    Encryption encryption =
+        new Encryption(new WrappedKey(etag.getBytes(UTF_8), masterKeyId), List.of());
+    return new Mutation.PutObject(
+        createKey(name),
+        object.withContent(object.content().withEncryption(encryption)),
+        Condition.NONE);
   }
 }

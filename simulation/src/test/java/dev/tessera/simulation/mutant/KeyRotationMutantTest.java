@@ -38,7 +38,8 @@ class KeyRotationMutantTest {
     assertThat(
             LongStream.range(0, SEED_COUNT)
                 .mapToObj(seed -> build.findKeyRotationViolation(List.of(rule), seed))
-                .anyMatch(violation -> violation != null && violation.startsWith(Invariant.CORRECT_RESULT + ":")))
+                .anyMatch(violation ->
+                    violation != null && violation.startsWith(Invariant.CORRECT_RESULT + ":")))
         .isTrue();
   }
 }

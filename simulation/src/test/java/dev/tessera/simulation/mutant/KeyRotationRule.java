@@ -8,11 +8,15 @@ import java.util.List;
 /** The rules of a rotation of the master key. */
 enum KeyRotationRule implements Rule {
   REWRAP_COMPARES_KEY(
-      replaceValue("VersionChanges", "!encryption.key().equals(mutation.stored().wrappedKey())", "false")),
+      replaceValue(
+          "VersionChanges", "!encryption.key().equals(mutation.stored().wrappedKey())", "false")),
   KEY_LISTING_CHECKS_OWNERSHIP(
       skipStatement("KeyRotationService", "MetadataService.checkOwnership(")),
   REWRAP_COUNTS_ONLY_APPLIED(
-      replaceValue("KeyRotationService", "Collections.frequency(statuses, MutationStatus.OK)", "request.mutations().size()"));
+      replaceValue(
+          "KeyRotationService",
+          "Collections.frequency(statuses, MutationStatus.OK)",
+          "request.mutations().size()"));
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<Patch> patches;

@@ -1,9 +1,9 @@
 package dev.tessera.simulation.mutant;
-import dev.tessera.simulation.KeyRotationSimulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessera.blob.store.DigestSimulation;
+import dev.tessera.simulation.KeyRotationSimulation;
 import dev.tessera.simulation.Scenario;
 import dev.tessera.simulation.Simulation;
 import dev.tessera.simulation.blob.ReconcilerSimulation;
@@ -114,7 +114,10 @@ final class MutatedBuild extends ClassLoader {
     return invokeSimulation(
         removedRules,
         seed,
-        () -> loadClass(KeyRotationSimulation.class.getName()).getMethod("findViolation", long.class).invoke(null, seed));
+        () ->
+            loadClass(KeyRotationSimulation.class.getName())
+                .getMethod("findViolation", long.class)
+                .invoke(null, seed));
   }
 
   private static String invokeSimulation(

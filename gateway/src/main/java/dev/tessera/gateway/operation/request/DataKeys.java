@@ -1,5 +1,4 @@
 package dev.tessera.gateway.operation.request;
-import java.util.stream.Stream;
 
 import dev.tessera.gateway.encryption.CustomerKey;
 import dev.tessera.gateway.encryption.DataKey;
@@ -12,6 +11,7 @@ import dev.tessera.s3.Operation;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Request;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which key encrypts a write, and whether a request may use a stored key. */
@@ -136,6 +136,8 @@ public record DataKeys(EncryptionSettings settings, MetadataClient metadata) {
     List<String> protocols = request.exchange.getRequest().headers().getAll("x-forwarded-proto");
     return settings.trustsTlsProxy()
         && !protocols.isEmpty()
-        && protocols.stream().flatMap(line -> Stream.of(line.split(",", -1))).allMatch(protocol -> protocol.trim().equalsIgnoreCase("https"));
+        && protocols.stream()
+            .flatMap(line -> Stream.of(line.split(",", -1)))
+            .allMatch(protocol -> protocol.trim().equalsIgnoreCase("https"));
   }
 }

@@ -1,5 +1,4 @@
 package dev.tessera.gateway.operation.object;
-import dev.tessera.protocol.object.WrappedKey;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
 import dev.tessera.protocol.object.PartRecord;
 import dev.tessera.protocol.object.UploadRecord;
+import dev.tessera.protocol.object.WrappedKey;
 import dev.tessera.rpc.Codec;
 import dev.tessera.s3.RequestHead;
 import dev.tessera.s3.RequestHeaders;
@@ -70,7 +70,11 @@ class CompletionTest {
         IntStream.rangeClosed(1, MultipartUploads.MAX_PART_NUMBER)
             .mapToObj(number ->
                 new PartRecord(
-                    number, summary, blobs, new ObjectChecksum("SHA512", "A".repeat(128)), new byte[16]))
+                    number,
+                    summary,
+                    blobs,
+                    new ObjectChecksum("SHA512", "A".repeat(128)),
+                    new byte[16]))
             .toList();
     return new Completion(
             parts.stream()
@@ -79,7 +83,8 @@ class CompletionTest {
         .assembleObject(
             new Upload(
                 ObjectKey.of(1, "key"),
-                new UploadRecord("1", 0, List.of(), List.of(), null, null).withKey(new WrappedKey(new byte[40], 0)),
+                new UploadRecord("1", 0, List.of(), List.of(), null, null)
+                    .withKey(new WrappedKey(new byte[40], 0)),
                 parts),
             S3Request.parse(
                 new RequestHead(HttpMethod.POST, "/photos/key", true, new RequestHeaders()), null),
