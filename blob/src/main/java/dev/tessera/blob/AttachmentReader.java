@@ -11,6 +11,7 @@ import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.protocol.blob.LocalBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.Volume;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
@@ -35,18 +36,18 @@ final class AttachmentReader implements LocalBlobs {
   private final Peers peers;
   private final DiskSet disks;
   private final BlobCache cache;
-
+  private final RemoteBlobCopies remoteCopies;
   private final Counter cacheCounter;
   private final Counter diskCounter;
-  private volatile OwnVolumes ownVolumes = new OwnVolumes(-1, Set.of());
+  private volatile Volumes volumes = new Volumes(-1, Set.of(), Map.of());
 
-  private record OwnVolumes(long mapVersion, Set<Integer> volumeIds) {}
+  private record Volumes(long mapVersion, Set<Integer> ownIds, Map<Integer, Volume> remoteById) {}
 
   AttachmentReader(Peers peers, DiskSet disks, BlobCache cache, MeterRegistry metrics) {
     this.peers = peers;
     this.disks = disks;
     this.cache = cache;
-
+    remoteCopies = new RemoteBlobCopies(peers, cache);
     cacheCounter = metrics.counter("tessera.blob.reads", "source", "cache");
     diskCounter = metrics.counter("tessera.blob.reads", "source", "disk");
   }
@@ -55,11 +56,14 @@ final class AttachmentReader implements LocalBlobs {
   public CompletableFuture<List<@Nullable AttachedBlob>> readBlobs(List<BlobRef> blobs) {
     AtomicReferenceArray<@Nullable AttachedBlob> results = new AtomicReferenceArray<>(blobs.size());
     Map<DiskService, List<Integer>> missIndexesByService = new HashMap<>(2);
-    Set<Integer> volumeIds = getOwnVolumeIds();
+    Volumes known = getVolumes();
     int hitCount = 0;
     for (int index = 0; index < blobs.size(); index++) {
       BlobRef blob = blobs.get(index);
-      if (volumeIds.contains(blob.volumeId())) {
+      Volume remote = known.remoteById().get(blob.volumeId());
+      if (remote != null) {
+        results.setPlain(index, remoteCopies.findCopy(blob, remote));
+      } else if (known.ownIds().contains(blob.volumeId())) {
         AttachedBlob cached = readCache(blob);
         if (cached != null) {
           results.setPlain(index, cached);
@@ -116,16 +120,21 @@ final class AttachmentReader implements LocalBlobs {
     return new AttachedBlob(blob, encoded);
   }
 
-  private Set<Integer> getOwnVolumeIds() {
+  private Volumes getVolumes() {
     ClusterMap map = peers.getMap();
-    OwnVolumes current = ownVolumes;
+    Volumes current = volumes;
     if (current.mapVersion() != map.version()) {
-      Set<Integer> volumeIds = new HashSet<>();
-      map.volumes().stream().filter(peers::isReplica).forEach(volume -> volumeIds.add(volume.id()));
-      current = new OwnVolumes(map.version(), volumeIds);
-      ownVolumes = current;
+      current = new Volumes(map.version(), new HashSet<>(), new HashMap<>());
+      for (Volume volume : map.volumes()) {
+        if (peers.isReplica(volume)) {
+          current.ownIds().add(volume.id());
+        } else if (!volume.replicas().isEmpty()) {
+          current.remoteById().put(volume.id(), volume);
+        }
+      }
+      volumes = current;
     }
-    return current.volumeIds();
+    return current;
   }
 
   private static List<@Nullable AttachedBlob> copyResults(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.protocol.blob.AttachedBlob;
 import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.blob.LocalBlobs;
 import dev.tessera.rpc.NodeRef;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -60,5 +61,21 @@ class AttachedBlobTest extends BlobClusterFixture {
 
     assertThat(other.getLocalBlobs().readBlobs(blobs).join()).singleElement().isNull();
     assertThat(other.getCount("tessera.blob.reads", "source", "disk")).isZero();
+  }
+
+  @Test
+  void copiesABlobOfOtherNodesFromItsSecondRequest() throws Exception {
+    startCluster(4);
+    Map<BlobRef, byte[]> contents = client.writeBlobs(5000);
+    BlobRef blob = contents.keySet().iterator().next();
+    BlobRef onceRead = client.writeBlobs(6000).keySet().iterator().next();
+    LocalBlobs other = cluster.getNode(4).getLocalBlobs();
+
+    other.readBlobs(List.of(onceRead)).join();
+    BlobCluster.waitUntil(() -> other.readBlobs(List.of(blob)).join().getFirst() != null);
+
+    assertThat(other.readBlobs(List.of(blob)).join().getFirst().verifyData())
+        .isEqualTo(ByteBuffer.wrap(contents.get(blob)));
+    assertThat(other.readBlobs(List.of(onceRead)).join()).singleElement().isNull();
   }
 }
