@@ -223,6 +223,7 @@ public final class Dispatcher implements RequestHandler {
       return;
     }
     request.checkAuthorization(() -> Authorizer.authorizeRequest(request, operation, request.head));
+    store.keys().acceptHeaders(request, request.head, operation);
     if (request.exchange.getRequest().mayWrite()) {
       store.retries().startAttempt(request);
     }
@@ -276,11 +277,10 @@ public final class Dispatcher implements RequestHandler {
     store.admission().deferRequest(request, deferred);
   }
 
-  private Operation routeRequest(Request request) {
+  private static Operation routeRequest(Request request) {
     Operation operation = Router.selectOperation(request.head);
     request.operation = operation;
     UnsupportedHeaders.checkRequest(request.head, operation);
-    store.keys().acceptHeaders(request, request.head, operation);
     return operation;
   }
 
