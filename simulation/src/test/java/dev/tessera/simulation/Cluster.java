@@ -24,6 +24,7 @@ final class Cluster {
 
   private final Simulator simulator;
   private final SimulatedNetwork network;
+  private final SimulatedWebhooks webhooks;
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private final List<StorageNode> storageNodes = new ArrayList<>();
   private final List<WitnessNode> witnesses = new ArrayList<>();
@@ -50,6 +51,7 @@ final class Cluster {
   Cluster(Simulator simulator, SimulatedNetwork network) {
     this.simulator = simulator;
     this.network = network;
+    this.webhooks = new SimulatedWebhooks(simulator);
     this.blobDisks = new BlobDisks(simulator);
     this.slotCount = simulator.drawElement(List.of(4, 16, 16, 1024));
     // The simulated rows are tiny, so only such limits end a batch or a response early.
@@ -70,6 +72,10 @@ final class Cluster {
   int getCacheScale() {
     return cacheScale;
   }
+
+  SimulatedWebhooks getWebhooks() {
+ return webhooks;
+ }
 
   ReadLimits getReadLimits() {
     return readLimits;

@@ -118,6 +118,8 @@ public enum Scenario {
       REFILL_FROM_LAGGING_FOLLOWER,
       REFILL_AHEAD_OF_LEADER,
       PAUSE_NODE),
+  /** See {@link EventChecker}. */
+  NOTIFICATIONS(MOVE_RANGE, MOVE_RANGE_AND_BACK, DELAY_WRITES, DELAY_WRITES, CRASH_LEADER, DEPOSE_LEADER, CHANGE_REPLICAS),
   /** The gateways form a cache pool, whose owners are paused, dead or in an old epoch. */
   POOLED_READS(
       PAUSE_GATEWAY,
@@ -168,7 +170,7 @@ public enum Scenario {
       return List.of(scenario, RECOVERY, BODIES);
     }
     if (scenario == LAGGING_REPLICAS) {
-      return List.of(scenario, CALL_PERIODS);
+      return List.of(scenario, CALL_PERIODS, NOTIFICATIONS);
     }
     if (scenario == OLD_EPOCHS) {
       return List.of(scenario, TENANTS);

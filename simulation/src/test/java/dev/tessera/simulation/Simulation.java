@@ -153,6 +153,9 @@ public final class Simulation {
     if (scenario == Scenario.TENANTS) {
       tenants.start();
     }
+    if (scenario == Scenario.NOTIFICATIONS) {
+ writes.getEvents().enableNotifications();
+ }
     workload.raiseRate(FAULT_PHASE_MILLIS / 8);
     workload.start();
     if (!scenario.corruptsTable()) {
@@ -184,6 +187,11 @@ public final class Simulation {
     if (scenario == Scenario.TENANTS) {
       tenants.checkService();
     }
+    if (scenario == Scenario.NOTIFICATIONS) {
+ // The retries of SDKs follow within 2 s.
+ simulator.runFor(3_000);
+ writes.getEvents().checkDelivery();
+ }
     checkBackgroundWork();
     checkFinalState();
   }

@@ -1,5 +1,6 @@
 package dev.tessera.simulation;
 
+import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
@@ -44,6 +45,9 @@ final class TenantChecker implements SimulatedGroup.Observer {
     boolean isCounted;
   }
 
+  /** Whether a batch has had settings with versioning. */
+  boolean mayHaveVersions;
+
   private final Simulator simulator;
   private final ReferenceModel model;
   private final Map<ObjectKey, History> histories = new TreeMap<>();
@@ -76,6 +80,7 @@ final class TenantChecker implements SimulatedGroup.Observer {
         if (mutation instanceof Mutation.PurgeTenant) {
           histories.get(mutation.key()).purgeCount++;
         }
+        mayHaveVersions |= mutation instanceof Mutation.ChangeSettings change && change.settings().versioning() != BucketSettings.Versioning.NEVER_ENABLED;
         simulator.countPathIf(mutation instanceof Mutation.CountTenant, RarePath.TENANT_COUNTED);
       }
     }
@@ -112,6 +117,12 @@ final class TenantChecker implements SimulatedGroup.Observer {
         invariant,
         "tenant=%s returned %s, expected one of %s"
             .formatted(tenant, result, history.states.subList(minIndex, history.states.size())));
+  }
+
+  /** A refusal is right if the bytes exceed the quota even after they replace the current object. */
+  static boolean justifiesRefusal(State state, ObjectKey key, long byteCount, boolean mayHaveVersions) {
+    long replacedBytes = state.etags.containsKey(key) && !mayHaveVersions ? 1 : 0;
+    return state.usage.getTotalBytes() + byteCount - replacedBytes > QUOTA_BYTES;
   }
 
   private void recordState(ObjectKey tenant, History history) {

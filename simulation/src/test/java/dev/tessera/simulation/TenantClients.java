@@ -165,6 +165,7 @@ final class TenantClients {
       writeAndRead(device);
     } else if (choice < 8) {
       readUsage(device.tenant);
+      checkQuota(device);
     } else {
       readChanges(device, simulator.drawInt(1, 4), choice < 10 ? 1_000 : 0);
     }
@@ -172,10 +173,7 @@ final class TenantClients {
   }
 
   private void writeAndRead(Device device) {
-    ObjectKey key =
-        simulator.drawElement(
-            KeySpace.KEYS.stream().filter(KeyRange.ofPrefix(device.prefix)::contains).toList());
-    Mutation.PutObject put = (Mutation.PutObject) workload.createPut(key, Condition.NONE);
+    Mutation.PutObject put = (Mutation.PutObject) workload.createPut(drawKey(device), Condition.NONE);
     clients
         .write(simulator.drawElement(cluster.getGateways()), put)
         .thenAccept(status -> {
@@ -184,6 +182,30 @@ final class TenantClients {
             checker.recordAcknowledgement(put);
             readChanges(device, 1_000, 0);
             readUsage(device.tenant);
+          }
+        });
+  }
+
+  private ObjectKey drawKey(Device device) {
+    return simulator.drawElement(
+        KeySpace.KEYS.stream().filter(KeyRange.ofPrefix(device.prefix)::contains).toList());
+  }
+
+  /** The early check may pass any write, but must refuse none that fits. */
+  private void checkQuota(Device device) {
+    int minIndex = checker.getHistory(device.tenant).knownIndex;
+    Query.CheckQuota query =
+        new Query.CheckQuota(drawKey(device), null, 1, simulator.drawInt(1, (int) TenantChecker.QUOTA_BYTES));
+    sendRequest(
+        client -> client.readQuery(query, Requester.ALWAYS_WAITING),
+        result -> {
+          if (result instanceof QueryResult.QuotaCheck check && check.isExceeded()) {
+            checker.checkRead(
+                device.tenant,
+                minIndex,
+                state -> TenantChecker.justifiesRefusal(state, query.key(), query.byteCount(), checker.mayHaveVersions),
+                Invariant.TENANT_QUOTA,
+                query);
           }
         });
   }

@@ -52,6 +52,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
   private final Map<ObjectKey, Integer> minGenerations = new HashMap<>();
 
   private final OrderChecker order;
+  private final EventChecker events;
   private final Set<BlobRef> committedBlobs = new LinkedHashSet<>();
   private final Set<BlobRef> deletedBlobs = new HashSet<>();
   private final Map<String, Set<BlobRef>> deletedBlobsByAddress = new HashMap<>();
@@ -64,7 +65,12 @@ final class WriteChecker implements SimulatedGroup.Observer {
     this.cluster = cluster;
     this.reads = reads;
     this.order = new OrderChecker(simulator);
+    this.events = new EventChecker(cluster);
   }
+
+  EventChecker getEvents() {
+ return events;
+ }
 
   ReferenceModel getModel() {
     return model;
@@ -225,9 +231,11 @@ final class WriteChecker implements SimulatedGroup.Observer {
                 || mutation instanceof Mutation.CopySettings)) {
           getRequests(mutation).senders.isDelayed = isDelayed(batch, request.findOrigin(index));
           checkOrigin(group, mutation);
+          List<VersionModel.Version> before = model.getVersions(mutation.key());
           checkResult(group, diskFull, mutation, applied.results().get(index));
           recordCommit(mutation, status);
           order.recordResult(mutation, applied.results().get(index), getRequests(mutation).senders);
+ events.recordWrite(mutation, applied.results().get(index), before, model.getVersions(mutation.key()));
         }
       }
     }
@@ -245,6 +253,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
     Requests requests = getRequests(mutation);
     long time = order.checkOverwritten(mutation, requests.senders);
     requests.commits.add(new Commit(time, MutationStatus.OK, List.of()));
+    events.recordOverwrittenWrite(mutation, requests.senders.firstSentTime, time);
     if (mutation instanceof Mutation.PutObject put) {
       committedBlobs.addAll(put.object().content().blobs());
     }

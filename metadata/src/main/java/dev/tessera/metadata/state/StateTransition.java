@@ -421,7 +421,7 @@ final class StateTransition {
     minGeneration = Math.max(minGeneration, adopt.minGeneration());
     raiseDateLimit(adopt.dateLimitMillis());
     dates = dates.raiseDeletedMillis(adopt.deletedMillis());
-    outbox = outbox.raiseNumber(adopt.lastEventNumber(), version, changes);
+    outbox = outbox.raiseNumber(adopt.lastEventNumber());
     retries.addMovedResults(adopt.retryResults(), clockMillis);
     retries.saveBatch(version, clockMillis, changes);
     TenantRows.finishImport(incoming.range(), view, changes);

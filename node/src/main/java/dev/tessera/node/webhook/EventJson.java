@@ -46,9 +46,10 @@ final class EventJson {
         batch.events().forEach(event -> writeRecord(json, batch, time, event));
       }
       json.writeEndArray();
-      DroppedEvents dropped = message.dropped();
-      if (dropped != null) {
-        json.writeObjectPropertyStart("Dropped")
+      EventMessage.DropReport report = message.dropped();
+      if (report != null) {
+        DroppedEvents dropped = report.events();
+        json.writeObjectPropertyStart("Dropped").writeStringProperty("id", report.formatId())
             .writeNumberProperty("count", dropped.count())
             .writeStringProperty("firstEventTime", formatTime(dropped.firstMillis()))
             .writeStringProperty("lastEventTime", formatTime(dropped.lastMillis()))

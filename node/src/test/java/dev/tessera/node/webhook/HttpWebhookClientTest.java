@@ -36,7 +36,7 @@ import tools.jackson.databind.JsonNode;
 
 class HttpWebhookClientTest {
   private static final EventMessage DROP_REPORT =
-      new EventMessage(List.of(), new DroppedEvents(1, 9, 7, 1_000, 2_000));
+      new EventMessage(List.of(), new EventMessage.DropReport(3, new DroppedEvents(1, 9, 7, 1_000, 2_000)));
 
   private record ReceivedRequest(String target, Headers headers, String body) {}
 
@@ -128,7 +128,7 @@ class HttpWebhookClientTest {
     assertThat(request.headers.getFirst("webhook-signature")).isEqualTo(String.join(" ", expected));
     assertThat(requests.getLast().headers.getFirst("webhook-id")).isEqualTo(id);
     assertThat(request.target).isEqualTo("/events?token=1");
-    assertThat(request.body).startsWith("{\"Records\":[],\"Dropped\":{\"count\":7,");
+    assertThat(request.body).startsWith("{\"Records\":[],\"Dropped\":{\"id\":\"3-1\",\"count\":7,");
   }
 
   @Test

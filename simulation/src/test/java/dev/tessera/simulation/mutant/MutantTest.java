@@ -46,6 +46,7 @@ class MutantTest {
           MoveRule.AREA,
           StateRule.AREA,
           TenantRule.AREA,
+          EventRule.AREA,
           BlobRule.AREA);
 
   private static final List<Rule> RULES =

@@ -27,6 +27,7 @@ enum TenantRule implements Rule {
   TENANT_QUOTA_AT_COMMIT(
       replaceValue(
           "TenantChanges", "growthBytes > quota.bytes() - tenant.getTotalBytes()", "false")),
+  TENANT_QUOTA_CHECK_SUBTRACTS_REPLACED(replaceValue("QueryEvaluator", "readReplacedBytes(check)", "0")),
   TENANT_PURGE_EXPIRES_TOKENS(
       replaceValue("TenantQueries", "position.deletionSequence() < row.purgedSequence()", "false")),
   TENANT_OLD_CHANGE_REMOVED(skipStatement("PendingTenant", "index.removeChange(key, changes);")),
@@ -41,6 +42,7 @@ enum TenantRule implements Rule {
               new Mutant(TENANT_REUNITED, TENANTS, LIVENESS),
               new Mutant(TENANT_OLD_ROWS_COUNTED, TENANTS, TENANT_USAGE),
               new Mutant(TENANT_QUOTA_AT_COMMIT, TENANTS, TENANT_QUOTA),
+              new Mutant(TENANT_QUOTA_CHECK_SUBTRACTS_REPLACED, TENANTS, TENANT_QUOTA),
               new Mutant(TENANT_PURGE_EXPIRES_TOKENS, TENANTS, TENANT_CHANGES),
               new Mutant(TENANT_OLD_CHANGE_REMOVED, TENANTS, TENANT_CHANGES),
               new Mutant(TENANT_WATCH_COMPARES_MARKER, TENANTS, TENANT_CHANGES)),

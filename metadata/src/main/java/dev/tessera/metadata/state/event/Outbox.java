@@ -60,12 +60,9 @@ public record Outbox(long lastNumber, long checkpointCount, List<Backlog> backlo
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Continues above {@code sourceNumber}, from the adoption of a range at {@code version}. */
-  public Outbox raiseNumber(long sourceNumber, long version, WriteSet changes) {
-    return sourceNumber <= lastNumber
-        ? this
-        : new Outbox(
-            sourceNumber, SequencerHistory.addCheckpoint(this, version, changes), backlogs);
+  /** Continues above {@code sourceNumber}, for the keys of an adopted range. */
+  public Outbox raiseNumber(long sourceNumber) {
+    return new Outbox(Math.max(lastNumber, sourceNumber), checkpointCount, backlogs);
   }
 
   /** {@code trims} has at most one element for each webhook. */

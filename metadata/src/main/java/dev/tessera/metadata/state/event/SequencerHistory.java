@@ -8,7 +8,7 @@ import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.rpc.Codec;
 
 /**
- * A ring of checkpoints, one for each recent version that has raised {@link Outbox#lastNumber}. It
+ * A ring of checkpoints, one for each recent batch with events. It
  * orders the event of a write that commits after the concurrent write that replaces it.
  */
 final class SequencerHistory {
