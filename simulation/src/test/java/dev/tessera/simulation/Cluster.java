@@ -74,8 +74,8 @@ final class Cluster {
   }
 
   SimulatedWebhooks getWebhooks() {
- return webhooks;
- }
+    return webhooks;
+  }
 
   ReadLimits getReadLimits() {
     return readLimits;

@@ -1,34 +1,36 @@
 package dev.tessera.simulation;
 
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import dev.tessera.gateway.metadata.BucketSettingsClient;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import dev.tessera.protocol.notification.DroppedEvents;
-import dev.tessera.protocol.notification.EventBatch;
-import dev.tessera.protocol.notification.EventMessage;
-import dev.tessera.protocol.notification.EventType;
-import java.util.concurrent.Future;
-import java.util.List;
-import java.util.Map;
+import dev.tessera.gateway.metadata.WriteSource;
+import dev.tessera.metadata.state.event.Outbox;
+import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.cluster.Webhook;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.notification.EventBatch;
+import dev.tessera.protocol.notification.EventMessage;
+import dev.tessera.protocol.notification.EventType;
 import dev.tessera.protocol.notification.NotificationRule;
 import dev.tessera.protocol.notification.NotificationSettings;
 import dev.tessera.protocol.notification.ObjectEvent;
-import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.object.ObjectRecord;
-import java.util.Objects;
-import dev.tessera.metadata.state.event.Outbox;
-import java.util.function.Predicate;
-import java.util.TreeMap;
 import dev.tessera.protocol.object.VersionId;
-import dev.tessera.protocol.cluster.Webhook;
-import dev.tessera.gateway.metadata.WriteSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/** Derives the events of the permanent bucket from the reference model, and compares the delivered ones. */
+/**
+ * Derives the events of the permanent bucket from the reference model, and compares the delivered
+ * ones.
+ */
 final class EventChecker {
   private static final int TIMEOUT_MILLIS = 60_000;
 
@@ -42,7 +44,10 @@ final class EventChecker {
 
   private record Commit(long time, Content content) {}
 
-  /** A write without an effect. Its event follows the commits before {@code minTime}, and precedes those from {@code maxTime}. */
+  /**
+   * A write without an effect. Its event follows the commits before {@code minTime}, and precedes
+   * those from {@code maxTime}.
+   */
   private record OverwrittenWrite(Content content, long minTime, long maxTime) {}
 
   private final Cluster cluster;
@@ -64,7 +69,10 @@ final class EventChecker {
   void enableNotifications() {
     NotificationSettings settings =
         new NotificationSettings(
-            "bucket", "region", List.of(createRule(SimulatedWebhooks.COMPLETE), createRule(SimulatedWebhooks.OVERFLOWING)));
+            "bucket",
+            "region",
+            List.of(
+                createRule(SimulatedWebhooks.COMPLETE), createRule(SimulatedWebhooks.OVERFLOWING)));
     CompletableFuture<?> change =
         cluster
             .getGateways()
@@ -75,7 +83,8 @@ final class EventChecker {
                         KeySpace.PERMANENT_BUCKET_ID,
                         current -> current.withNotifications(settings),
                         mutation ->
-                            client.writeMutation(mutation, WriteSource.withoutClient(client.createDeadline()))));
+                            client.writeMutation(
+                                mutation, WriteSource.withoutClient(client.createDeadline()))));
     simulator.runUntil(
         Invariant.LIVENESS,
         TIMEOUT_MILLIS,
@@ -83,9 +92,14 @@ final class EventChecker {
     isEnabled = true;
   }
 
-  /** {@code mutation} has got {@code result}, and changed its key's versions from {@code before}. */
+  /**
+   * {@code mutation} has got {@code result}, and changed its key's versions from {@code before}.
+   */
   void recordWrite(
-      Mutation mutation, MutationResult result, List<VersionModel.Version> before, List<VersionModel.Version> after) {
+      Mutation mutation,
+      MutationResult result,
+      List<VersionModel.Version> before,
+      List<VersionModel.Version> after) {
     if (!isSelected(mutation) || result.status() != MutationStatus.OK) {
       return;
     }
@@ -93,12 +107,18 @@ final class EventChecker {
     Content content =
         switch (mutation) {
           case Mutation.PutObject put -> Content.of(EventType.CREATED_BY_PUT, put.object(), id);
-          case Mutation.CompleteUpload complete -> Content.of(EventType.CREATED_BY_COMPLETION, complete.object(), id);
-          case Mutation.DeleteObject _ when id != null -> Content.of(EventType.MARKER_CREATED, null, id);
-          case Mutation.DeleteObject _, Mutation.DeleteVersion _ when after.size() < before.size() ->
+          case Mutation.CompleteUpload complete ->
+              Content.of(EventType.CREATED_BY_COMPLETION, complete.object(), id);
+          case Mutation.DeleteObject _ when id != null ->
+              Content.of(EventType.MARKER_CREATED, null, id);
+          case Mutation.DeleteObject _, Mutation.DeleteVersion _
+              when after.size() < before.size() ->
               Content.of(EventType.REMOVED, null, id);
           case Mutation.SetTags set ->
-              Content.of(set.tags().isEmpty() ? EventType.TAGS_DELETED : EventType.TAGS_PUT, after.getFirst().object(), id);
+              Content.of(
+                  set.tags().isEmpty() ? EventType.TAGS_DELETED : EventType.TAGS_PUT,
+                  after.getFirst().object(),
+                  id);
           default -> null;
         };
     if (content != null) {
@@ -114,7 +134,9 @@ final class EventChecker {
           mutation instanceof Mutation.PutObject put
               ? Content.of(EventType.CREATED_BY_PUT, put.object(), null)
               : Content.of(EventType.REMOVED, null, null);
-      overwrittenByKey.get(mutation.key()).add(new OverwrittenWrite(content, sentTime, overwriteTime));
+      overwrittenByKey
+          .get(mutation.key())
+          .add(new OverwrittenWrite(content, sentTime, overwriteTime));
     }
   }
 
@@ -125,7 +147,9 @@ final class EventChecker {
     awaitBacklogs(SimulatedWebhooks.COMPLETE, backlog -> backlog == null);
     awaitBacklogs(
         SimulatedWebhooks.OVERFLOWING,
-        backlog -> backlog == null || backlog.countEvents() <= SimulatedWebhooks.OVERFLOWING.limits().backlogCount());
+        backlog ->
+            backlog == null
+                || backlog.countEvents() <= SimulatedWebhooks.OVERFLOWING.limits().backlogCount());
     webhooks.startOverflowingReceiver();
     awaitBacklogs(SimulatedWebhooks.OVERFLOWING, backlog -> backlog == null);
 
@@ -135,7 +159,8 @@ final class EventChecker {
     for (ObjectKey key : KeySpace.KEYS) {
       checkKey(key, List.copyOf(complete.get(key).values()));
       if (!complete.get(key).keySet().containsAll(partial.get(key).keySet())) {
-        simulator.reportViolation(Invariant.EXACT_EVENTS, "The webhooks got different events of key=" + key);
+        simulator.reportViolation(
+            Invariant.EXACT_EVENTS, "The webhooks got different events of key=" + key);
       }
       missingCount += complete.get(key).size() - partial.get(key).size();
     }
@@ -143,13 +168,20 @@ final class EventChecker {
         webhooks.getMessages(SimulatedWebhooks.OVERFLOWING).stream()
             .map(EventMessage::dropped)
             .filter(Objects::nonNull)
-            .collect(Collectors.toMap(EventMessage.DropReport::formatId, report -> report.events().count(), Math::max))
-            .values().stream().mapToLong(Long::longValue)
+            .collect(
+                Collectors.toMap(
+                    EventMessage.DropReport::formatId,
+                    report -> report.events().count(),
+                    Math::max))
+            .values()
+            .stream()
+            .mapToLong(Long::longValue)
             .sum();
     simulator.countPath(RarePath.EVENT_DROPPED, missingCount);
     if (reportedCount < missingCount) {
       simulator.reportViolation(
-          Invariant.REPORTED_DROPS, "reportedCount=" + reportedCount + " is below missingCount=" + missingCount);
+          Invariant.REPORTED_DROPS,
+          "reportedCount=" + reportedCount + " is below missingCount=" + missingCount);
     }
   }
 
@@ -177,7 +209,8 @@ final class EventChecker {
           ObjectEvent earlier = eventsByKey.get(key).put(event.sequencer().format(), event);
           simulator.countPathIf(earlier != null, RarePath.EVENT_REPEATED);
           if (earlier != null && !getContent(earlier).equals(getContent(event))) {
-            simulator.reportViolation(Invariant.EXACT_EVENTS, earlier + " and " + event + " have one sequencer");
+            simulator.reportViolation(
+                Invariant.EXACT_EVENTS, earlier + " and " + event + " have one sequencer");
           }
         }
       }
@@ -197,7 +230,9 @@ final class EventChecker {
           unmatched.stream()
               .filter(_ -> event.sequencer().position() != event.sequencer().number())
               .filter(write -> write.content.equals(getContent(event)))
-              .filter(write -> rank >= countCommits(commits, write.minTime) && rank <= countCommits(commits, write.maxTime))
+              .filter(write ->
+                  rank >= countCommits(commits, write.minTime)
+                      && rank <= countCommits(commits, write.maxTime))
               .findFirst()
               .orElse(null);
       if (match == null) {
@@ -224,11 +259,20 @@ final class EventChecker {
   }
 
   private static Content getContent(ObjectEvent event) {
-    return new Content(event.type(), event.etag(), event.versionId() == null ? "null" : event.versionId().format());
+    return new Content(
+        event.type(),
+        event.etag(),
+        event.versionId() == null ? "null" : event.versionId().format());
   }
 
   private static NotificationRule createRule(Webhook webhook) {
     return new NotificationRule(
-        webhook.name(), webhook.name(), NotificationRule.Element.QUEUE, List.of(), /* eventMask= */ -1, new byte[0], new byte[0]);
+        webhook.name(),
+        webhook.name(),
+        NotificationRule.Element.QUEUE,
+        List.of(),
+        /* eventMask= */ -1,
+        new byte[0],
+        new byte[0]);
   }
 }

@@ -53,7 +53,9 @@ public enum Invariant {
   TENANT_USAGE,
   /** No batch grows a counted tenant beyond its quota. */
   TENANT_QUOTA,
-  /** A webhook gets the events of exactly the model's writes, and their sequencers have their order. */
+  /**
+   * A webhook gets the events of exactly the model's writes, and their sequencers have their order.
+   */
   EXACT_EVENTS,
   /** A webhook whose backlog has overflowed is told of at least as many events as it has missed. */
   REPORTED_DROPS,

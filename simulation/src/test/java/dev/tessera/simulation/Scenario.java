@@ -119,7 +119,14 @@ public enum Scenario {
       REFILL_AHEAD_OF_LEADER,
       PAUSE_NODE),
   /** See {@link EventChecker}. */
-  NOTIFICATIONS(MOVE_RANGE, MOVE_RANGE_AND_BACK, DELAY_WRITES, DELAY_WRITES, CRASH_LEADER, DEPOSE_LEADER, CHANGE_REPLICAS),
+  NOTIFICATIONS(
+      MOVE_RANGE,
+      MOVE_RANGE_AND_BACK,
+      DELAY_WRITES,
+      DELAY_WRITES,
+      CRASH_LEADER,
+      DEPOSE_LEADER,
+      CHANGE_REPLICAS),
   /** The gateways form a cache pool, whose owners are paused, dead or in an old epoch. */
   POOLED_READS(
       PAUSE_GATEWAY,

@@ -1,15 +1,15 @@
 package dev.tessera.simulation;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import dev.tessera.rpc.Empty;
+import dev.tessera.metadata.leader.term.WebhookClient;
+import dev.tessera.protocol.cluster.Webhook;
 import dev.tessera.protocol.notification.EventMessage;
+import dev.tessera.rpc.Empty;
+import dev.tessera.rpc.RpcException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import dev.tessera.rpc.RpcException;
 import java.util.TreeMap;
-import dev.tessera.protocol.cluster.Webhook;
-import dev.tessera.metadata.leader.term.WebhookClient;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Two receivers. One fails and loses responses during the faults. The other is down until they end,
@@ -54,20 +54,26 @@ final class SimulatedWebhooks implements WebhookClient {
         isFailing && simulator.drawBoolean(0.1) ? 2_000 : 20,
         () -> {
           boolean isProcessed =
-              !(isOverflowingDown && webhook.equals(OVERFLOWING)) && !(isFailing && simulator.drawBoolean(0.15));
+              !(isOverflowingDown && webhook.equals(OVERFLOWING))
+                  && !(isFailing && simulator.drawBoolean(0.15));
           if (isProcessed) {
             getMessages(webhook).add(message);
           }
           if (isProcessed && !(isFailing && simulator.drawBoolean(0.1))) {
             response.complete(Empty.INSTANCE);
           } else {
-            response.completeExceptionally(new RpcException(RpcException.Code.UNAVAILABLE, "status=503"));
+            response.completeExceptionally(
+                new RpcException(RpcException.Code.UNAVAILABLE, "status=503"));
           }
         });
     return response;
   }
 
   private static Webhook createWebhook(String name, long backlogCount) {
-    return new Webhook(name, "", List.of(), new Webhook.Limits(3, 4, backlogCount, Webhook.Limits.MAX.retentionMillis()));
+    return new Webhook(
+        name,
+        "",
+        List.of(),
+        new Webhook.Limits(3, 4, backlogCount, Webhook.Limits.MAX.retentionMillis()));
   }
 }

@@ -154,8 +154,8 @@ public final class Simulation {
       tenants.start();
     }
     if (scenario == Scenario.NOTIFICATIONS) {
- writes.getEvents().enableNotifications();
- }
+      writes.getEvents().enableNotifications();
+    }
     workload.raiseRate(FAULT_PHASE_MILLIS / 8);
     workload.start();
     if (!scenario.corruptsTable()) {
@@ -188,10 +188,10 @@ public final class Simulation {
       tenants.checkService();
     }
     if (scenario == Scenario.NOTIFICATIONS) {
- // The retries of SDKs follow within 2 s.
- simulator.runFor(3_000);
- writes.getEvents().checkDelivery();
- }
+      // The retries of SDKs follow within 2 s.
+      simulator.runFor(3_000);
+      writes.getEvents().checkDelivery();
+    }
     checkBackgroundWork();
     checkFinalState();
   }

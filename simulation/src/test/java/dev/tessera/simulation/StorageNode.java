@@ -87,7 +87,8 @@ final class StorageNode extends WitnessNode implements RaftHost {
                 simulator.splitRandom(),
                 cluster.getMetrics(),
                 () -> stolenCpuPercent,
-                cluster.hasBlobs() ? createBodyStore() : BodyStore.NONE, cluster.getWebhooks()));
+                cluster.hasBlobs() ? createBodyStore() : BodyStore.NONE,
+                cluster.getWebhooks()));
     service.setLocalBlobs(new SimulatedBlobs(process, cluster.getBlobDisks()));
     service.start(process);
     process.register(BlobRpc.DELETE_BLOBS, _ -> completedFuture(Empty.INSTANCE));

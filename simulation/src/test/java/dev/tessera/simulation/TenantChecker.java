@@ -1,11 +1,11 @@
 package dev.tessera.simulation;
 
-import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.GroupState;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.tenant.Quota;
@@ -80,7 +80,9 @@ final class TenantChecker implements SimulatedGroup.Observer {
         if (mutation instanceof Mutation.PurgeTenant) {
           histories.get(mutation.key()).purgeCount++;
         }
-        mayHaveVersions |= mutation instanceof Mutation.ChangeSettings change && change.settings().versioning() != BucketSettings.Versioning.NEVER_ENABLED;
+        mayHaveVersions |=
+            mutation instanceof Mutation.ChangeSettings change
+                && change.settings().versioning() != BucketSettings.Versioning.NEVER_ENABLED;
         simulator.countPathIf(mutation instanceof Mutation.CountTenant, RarePath.TENANT_COUNTED);
       }
     }
@@ -119,8 +121,11 @@ final class TenantChecker implements SimulatedGroup.Observer {
             .formatted(tenant, result, history.states.subList(minIndex, history.states.size())));
   }
 
-  /** A refusal is right if the bytes exceed the quota even after they replace the current object. */
-  static boolean justifiesRefusal(State state, ObjectKey key, long byteCount, boolean mayHaveVersions) {
+  /**
+   * A refusal is right if the bytes exceed the quota even after they replace the current object.
+   */
+  static boolean justifiesRefusal(
+      State state, ObjectKey key, long byteCount, boolean mayHaveVersions) {
     long replacedBytes = state.etags.containsKey(key) && !mayHaveVersions ? 1 : 0;
     return state.usage.getTotalBytes() + byteCount - replacedBytes > QUOTA_BYTES;
   }

@@ -173,7 +173,8 @@ final class TenantClients {
   }
 
   private void writeAndRead(Device device) {
-    Mutation.PutObject put = (Mutation.PutObject) workload.createPut(drawKey(device), Condition.NONE);
+    Mutation.PutObject put =
+        (Mutation.PutObject) workload.createPut(drawKey(device), Condition.NONE);
     clients
         .write(simulator.drawElement(cluster.getGateways()), put)
         .thenAccept(status -> {
@@ -195,7 +196,8 @@ final class TenantClients {
   private void checkQuota(Device device) {
     int minIndex = checker.getHistory(device.tenant).knownIndex;
     Query.CheckQuota query =
-        new Query.CheckQuota(drawKey(device), null, 1, simulator.drawInt(1, (int) TenantChecker.QUOTA_BYTES));
+        new Query.CheckQuota(
+            drawKey(device), null, 1, simulator.drawInt(1, (int) TenantChecker.QUOTA_BYTES));
     sendRequest(
         client -> client.readQuery(query, Requester.ALWAYS_WAITING),
         result -> {
@@ -203,7 +205,9 @@ final class TenantClients {
             checker.checkRead(
                 device.tenant,
                 minIndex,
-                state -> TenantChecker.justifiesRefusal(state, query.key(), query.byteCount(), checker.mayHaveVersions),
+                state ->
+                    TenantChecker.justifiesRefusal(
+                        state, query.key(), query.byteCount(), checker.mayHaveVersions),
                 Invariant.TENANT_QUOTA,
                 query);
           }

@@ -69,8 +69,8 @@ final class WriteChecker implements SimulatedGroup.Observer {
   }
 
   EventChecker getEvents() {
- return events;
- }
+    return events;
+  }
 
   ReferenceModel getModel() {
     return model;
@@ -235,7 +235,8 @@ final class WriteChecker implements SimulatedGroup.Observer {
           checkResult(group, diskFull, mutation, applied.results().get(index));
           recordCommit(mutation, status);
           order.recordResult(mutation, applied.results().get(index), getRequests(mutation).senders);
- events.recordWrite(mutation, applied.results().get(index), before, model.getVersions(mutation.key()));
+          events.recordWrite(
+              mutation, applied.results().get(index), before, model.getVersions(mutation.key()));
         }
       }
     }

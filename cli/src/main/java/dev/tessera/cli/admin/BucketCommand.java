@@ -3,6 +3,7 @@ package dev.tessera.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tessera.cli.admin.ClusterOptions.Connection;
+import dev.tessera.cli.notification.NotificationsCommand;
 import dev.tessera.cli.tenant.TenantCommands;
 import dev.tessera.command.CommandException;
 import dev.tessera.command.Json;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Parameters;
       BucketCommand.Info.class,
       BucketCommand.LostObjects.class,
       BucketSplitCommand.class,
+      NotificationsCommand.class,
       TenantCommands.Configure.class,
       TenantCommands.SetQuota.class,
       TenantCommands.ShowUsage.class,

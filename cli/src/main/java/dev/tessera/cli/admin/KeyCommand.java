@@ -15,6 +15,7 @@ import dev.tessera.protocol.cluster.AccessKeys;
 import dev.tessera.protocol.cluster.Action;
 import dev.tessera.protocol.cluster.Command;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.WireVersions;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -68,11 +69,23 @@ public final class KeyCommand {
         description = "Limit the grant to the keys that start with this.")
     String prefix = "";
 
-    Grant toGrant() {
+    Grant toGrant(CoordinatorAdmin admin) {
       if (permission == Permission.NONE && actionNames.isEmpty()) {
         throw new CommandException("A grant needs --permission, --actions or both");
       }
       List<Action> actions = actionNames.stream().map(this::parseAction).distinct().toList();
+      // A coordinator of an earlier release could not even decode such a grant.
+      for (Action action : actions) {
+        if (action.getWireVersion() > WireVersions.INITIAL_VERSION
+            && !admin
+                .fetchPublishedState()
+                .join()
+                .map()
+                .allowsWireVersion(action.getWireVersion())) {
+          throw new CommandException(
+              "action=" + action.getPolicyName() + " needs 'tessera upgrade finalize'");
+        }
+      }
       return new Grant(requireNonNull(bucket), prefix, permission, actions);
     }
 
@@ -110,7 +123,8 @@ public final class KeyCommand {
     protected void runCommand(Connection connection, PrintWriter output) {
       AccessKey key =
           AccessKeys.generateKey(
-              requireNonNull(name), grant == null ? List.of() : List.of(grant.toGrant()));
+              requireNonNull(name),
+              grant == null ? List.of() : List.of(grant.toGrant(connection.admin())));
       connection.admin().createAccessKey(key).join();
       if (printsJson) {
         output.println(Json.MAPPER.writeValueAsString(key));
@@ -153,13 +167,13 @@ public final class KeyCommand {
     @Parameters(paramLabel = "KEY", description = "The key's ID or name.")
     @Nullable String keyName;
 
-    abstract Command createCommand(String keyId);
+    abstract Command createCommand(CoordinatorAdmin admin, String keyId);
 
     @Override
     protected final void runCommand(Connection connection, PrintWriter output) {
       CoordinatorAdmin admin = connection.admin();
       long version =
-          admin.executeCommand(createCommand(findKeyId(admin.fetchKeys().join()))).join();
+          admin.executeCommand(createCommand(admin, findKeyId(admin.fetchKeys().join()))).join();
       try {
         admin.awaitPropagation(version).join();
       } catch (CompletionException e) {
@@ -191,8 +205,8 @@ public final class KeyCommand {
     @CommandLine.Mixin GrantOptions grant = new GrantOptions();
 
     @Override
-    Command createCommand(String keyId) {
-      return new Command.PutGrant(keyId, grant.toGrant());
+    Command createCommand(CoordinatorAdmin admin, String keyId) {
+      return new Command.PutGrant(keyId, grant.toGrant(admin));
     }
   }
 
@@ -214,7 +228,7 @@ public final class KeyCommand {
     @Nullable String prefix;
 
     @Override
-    Command createCommand(String keyId) {
+    Command createCommand(CoordinatorAdmin admin, String keyId) {
       return new Command.RevokeGrants(keyId, requireNonNull(bucket), prefix);
     }
   }
@@ -222,7 +236,7 @@ public final class KeyCommand {
   @CommandLine.Command(name = "delete", description = "Delete a key.")
   static final class Delete extends Change {
     @Override
-    Command createCommand(String keyId) {
+    Command createCommand(CoordinatorAdmin admin, String keyId) {
       return new Command.DeleteAccessKey(keyId);
     }
   }

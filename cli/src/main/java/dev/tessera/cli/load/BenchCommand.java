@@ -32,6 +32,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code tessera bench}: checked load against any S3 store. */
 @Command(
@@ -92,6 +93,12 @@ public final class BenchCommand implements Callable<Integer> {
       description =
           "Sign the main traffic with at least N temporary credentials from AssumeRole, and at least one for each prefix; 0 uses the access key.")
   int minSessionCount;
+
+  @Option(
+      names = "--notifications",
+      description =
+          "Send each write's event to a webhook in this process, and report the delays. Needs the --data-dir of a local cluster.")
+  boolean receivesEvents;
 
   @Mixin WorkloadOptions workload = new WorkloadOptions();
   @Mixin ScenarioOptions scenario = new ScenarioOptions();
@@ -155,6 +162,9 @@ public final class BenchCommand implements Callable<Integer> {
       }
       UserSessions.checkCount(settings.getFirst().dataSet(), minSessionCount);
     }
+    if (receivesEvents && dataDirectory == null) {
+      throw new ParameterException(command.commandLine(), "--notifications needs --data-dir");
+    }
     TargetEnvironment environment = TargetEnvironment.read(dataDirectory);
     if (endpoints != null) {
       environment = environment.withEndpoints(endpoints);
@@ -177,6 +187,8 @@ public final class BenchCommand implements Callable<Integer> {
         workload.seed
             + (schedule.startTime == null ? 0 : settings.getFirst().dataSet().root().hashCode());
     try (History history = historyFile == null ? null : new History(historyFile);
+        EventReceiver receiver =
+            receivesEvents ? new EventReceiver(requireNonNull(dataDirectory), target) : null;
         RunRecorder recorder =
             outputDirectory == null && !printsTable
                 ? null
@@ -195,8 +207,8 @@ public final class BenchCommand implements Callable<Integer> {
       session.setEncrypted(workload.isEncrypted);
       session.setTenantDepth(workload.getTenantDepth());
       try (var _ = new ShutdownGuard(session::interrupt)) {
-        BenchReport report = runSession(session, settings);
-        printReport(report);
+        BenchReport report = runSession(session, settings, receiver);
+        printReport(report, receiver == null ? List.of() : receiver.collectEvents(report.phases()));
         if (stateFile != null) {
           session.saveState(stateFile);
         }
@@ -213,11 +225,16 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private BenchReport runSession(Session session, List<BenchSettings> settings) throws IOException {
+  private BenchReport runSession(
+      Session session, List<BenchSettings> settings, @Nullable EventReceiver receiver)
+      throws IOException {
     if (stateFile != null && Files.exists(stateFile)) {
       session.loadState(stateFile);
     }
     return session.runSteps(() -> {
+      if (receiver != null) {
+        receiver.enableNotifications();
+      }
       if (schedule.preloadTime != null) {
         session.waitUntil(schedule.preloadTime);
       }
@@ -231,14 +248,19 @@ public final class BenchCommand implements Callable<Integer> {
     });
   }
 
-  private void printReport(BenchReport report) {
+  private void printReport(BenchReport report, List<EventReceiver.PhaseEvents> events) {
     CommandLine commandLine = requireNonNull(spec).commandLine();
     PrintWriter output = printsTable ? commandLine.getErr() : commandLine.getOut();
     if (printsJson) {
-      output.println(Json.MAPPER.writeValueAsString(report));
+      ObjectNode json = Json.MAPPER.valueToTree(report);
+      if (receivesEvents) {
+        json.putPOJO("events", events);
+      }
+      output.println(Json.MAPPER.writeValueAsString(json));
       output.flush();
     } else {
       new ReportPrinter(output).print(report);
+      EventReceiver.printEvents(events, output);
     }
   }
 }

@@ -2,10 +2,8 @@ package dev.tessera.cli.tenant;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tessera.loadtest.client.BlockingS3Client;
+import dev.tessera.cli.endpoint.DocumentClient;
 import dev.tessera.loadtest.client.HttpRequest;
-import dev.tessera.loadtest.client.HttpResponse;
-import dev.tessera.loadtest.client.Payload;
 import dev.tessera.loadtest.client.RetryPolicy;
 import dev.tessera.loadtest.client.Target;
 import dev.tessera.s3.xml.XmlElement;
@@ -15,7 +13,10 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The S3 requests about one bucket's tenants. A failure is a {@link RequestFailedException}. */
+/**
+ * The S3 requests about one bucket's tenants. A failure is a {@link
+ * DocumentClient.RequestFailedException}.
+ */
 public final class TenantClient implements AutoCloseable {
   /** The longest {@code wait} of {@link #listChanges}. */
   public static final int MAX_WAIT_SECONDS = 20;
@@ -46,38 +47,23 @@ public final class TenantClient implements AutoCloseable {
 
   public record Page<T>(List<T> entries, boolean isTruncated, String nextToken) {}
 
-  /** A request has not succeeded. */
-  public static final class RequestFailedException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    private final String result;
-
-    RequestFailedException(String result, String detail) {
-      super((result + ": " + detail).replaceAll("\\p{Cc}", "?"));
-      this.result = result;
-    }
-
-    /** Returns the status and the error code, such as {@code 410 ContinuationTokenExpired}. */
-    public String getResult() {
-      return result;
-    }
-  }
-
-  private final BlockingS3Client client;
+  private final DocumentClient client;
 
   public TenantClient(Target target, int maxAttempts) {
     client =
-        new BlockingS3Client(
-            target, new RetryPolicy(maxAttempts, Duration.ofSeconds(MAX_WAIT_SECONDS + 15)));
+        new DocumentClient(
+            target,
+            new RetryPolicy(maxAttempts, Duration.ofSeconds(MAX_WAIT_SECONDS + 15)),
+            "the gateway is unavailable, or the bucket's objects are still being counted");
   }
 
   /** Returns null if the bucket has no tenants. */
   public @Nullable Configuration getConfiguration() {
-    BlockingS3Client.Outcome outcome = client.sendRequest(HttpRequest.of("GET", "", "tenants="));
-    if (outcome.result().equals("404 NoSuchTenantConfiguration")) {
+    XmlElement document =
+        client.findDocument("tenants=", "TenantConfiguration", "NoSuchTenantConfiguration");
+    if (document == null) {
       return null;
     }
-    XmlElement document = XmlElement.parse(getBody(outcome), "TenantConfiguration");
     return new Configuration(
         Integer.parseInt(document.getText("Depth")),
         findNumber(document, "QuotaBytes"),
@@ -98,19 +84,20 @@ public final class TenantClient implements AutoCloseable {
   public void setQuota(String tenant, @Nullable Long quotaBytes) {
     String query = "prefix=" + HttpRequest.encodeQueryValue(tenant) + "&quota=";
     if (quotaBytes == null) {
-      getBody(client.sendRequest(HttpRequest.of("DELETE", "", query)));
+      client.deleteDocument(query);
     } else {
       putDocument(query, "Quota", formatElement("Bytes", quotaBytes));
     }
   }
 
   public Usage getUsage(String tenant) {
-    return parseUsage(readDocument(formatListing(tenant, "") + "&usage=", "Usage"));
+    return parseUsage(client.readDocument(formatListing(tenant, "") + "&usage=", "Usage"));
   }
 
   /** {@code prefix} is shorter than a tenant, and {@code token} is empty for the first page. */
   public Page<Usage> listUsage(String prefix, String token) {
-    XmlElement document = readDocument(formatListing(prefix, token) + "&usage=", "ListUsageResult");
+    XmlElement document =
+        client.readDocument(formatListing(prefix, token) + "&usage=", "ListUsageResult");
     return createPage(
         document, document.getChildren("Usage").stream().map(TenantClient::parseUsage).toList());
   }
@@ -118,7 +105,7 @@ public final class TenantClient implements AutoCloseable {
   /** {@code token} is empty for the first page. */
   public Page<Change> listChanges(String prefix, String token, int waitSeconds) {
     XmlElement document =
-        readDocument(
+        client.readDocument(
             "changes=&" + formatListing(prefix, token) + "&wait=" + waitSeconds,
             "ListChangesResult");
     return createPage(
@@ -140,34 +127,8 @@ public final class TenantClient implements AutoCloseable {
     client.close();
   }
 
-  private XmlElement readDocument(String query, String rootName) {
-    return XmlElement.parse(
-        getBody(client.sendRequest(HttpRequest.of("GET", "", query))), rootName);
-  }
-
   private void putDocument(String query, String rootName, String elements) {
-    getBody(
-        client.sendRequest(
-            new HttpRequest(
-                "PUT",
-                "",
-                query,
-                "",
-                Payload.of(formatElement(rootName, elements).getBytes(UTF_8)))));
-  }
-
-  private static byte[] getBody(BlockingS3Client.Outcome outcome) {
-    if (outcome.isSuccess()) {
-      return outcome.body();
-    } else if (outcome.result().startsWith("501")) {
-      throw new RequestFailedException(
-          outcome.result(), "tenants need upgraded nodes and 'tessera upgrade finalize'");
-    }
-    throw new RequestFailedException(
-        outcome.result(),
-        outcome.body().length == 0
-            ? "the gateway is unavailable, or the bucket's objects are still being counted"
-            : HttpResponse.of(0, 0, "", new String(outcome.body(), UTF_8)).getElement("Message"));
+    client.putDocument(query, formatElement(rootName, elements).getBytes(UTF_8));
   }
 
   private static String formatListing(String prefix, String token) {

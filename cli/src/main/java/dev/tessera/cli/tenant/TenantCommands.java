@@ -2,6 +2,7 @@ package dev.tessera.cli.tenant;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.cli.endpoint.DocumentClient;
 import dev.tessera.cli.endpoint.TargetOptions;
 import dev.tessera.cli.tenant.TenantClient.Configuration;
 import dev.tessera.command.CommandException;
@@ -55,7 +56,7 @@ public final class TenantCommands {
           new TenantClient(target.createTarget(requireNonNull(bucket)), MAX_ATTEMPTS)) {
         runCommand(client, requireNonNull(spec).commandLine().getOut());
         return 0;
-      } catch (TenantClient.RequestFailedException failure) {
+      } catch (DocumentClient.RequestFailedException failure) {
         throw new CommandException(Failures.describe(failure));
       }
     }

@@ -49,7 +49,8 @@ final class EventJson {
       EventMessage.DropReport report = message.dropped();
       if (report != null) {
         DroppedEvents dropped = report.events();
-        json.writeObjectPropertyStart("Dropped").writeStringProperty("id", report.formatId())
+        json.writeObjectPropertyStart("Dropped")
+            .writeStringProperty("id", report.formatId())
             .writeNumberProperty("count", dropped.count())
             .writeStringProperty("firstEventTime", formatTime(dropped.firstMillis()))
             .writeStringProperty("lastEventTime", formatTime(dropped.lastMillis()))

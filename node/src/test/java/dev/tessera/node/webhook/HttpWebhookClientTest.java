@@ -36,7 +36,8 @@ import tools.jackson.databind.JsonNode;
 
 class HttpWebhookClientTest {
   private static final EventMessage DROP_REPORT =
-      new EventMessage(List.of(), new EventMessage.DropReport(3, new DroppedEvents(1, 9, 7, 1_000, 2_000)));
+      new EventMessage(
+          List.of(), new EventMessage.DropReport(3, new DroppedEvents(1, 9, 7, 1_000, 2_000)));
 
   private record ReceivedRequest(String target, Headers headers, String body) {}
 

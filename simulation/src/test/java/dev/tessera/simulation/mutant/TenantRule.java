@@ -27,7 +27,8 @@ enum TenantRule implements Rule {
   TENANT_QUOTA_AT_COMMIT(
       replaceValue(
           "TenantChanges", "growthBytes > quota.bytes() - tenant.getTotalBytes()", "false")),
-  TENANT_QUOTA_CHECK_SUBTRACTS_REPLACED(replaceValue("QueryEvaluator", "readReplacedBytes(check)", "0")),
+  TENANT_QUOTA_CHECK_SUBTRACTS_REPLACED(
+      replaceValue("QueryEvaluator", "readReplacedBytes(check)", "0")),
   TENANT_PURGE_EXPIRES_TOKENS(
       replaceValue("TenantQueries", "position.deletionSequence() < row.purgedSequence()", "false")),
   TENANT_OLD_CHANGE_REMOVED(skipStatement("PendingTenant", "index.removeChange(key, changes);")),

@@ -271,7 +271,8 @@ final class WebhookChannel {
           Outbox.Backlog backlog = updateBacklog();
           return backlog == null || backlog.dropped() == null
               ? null
-              : new EventMessage(List.of(), new EventMessage.DropReport(term.getGroupId(), dropped));
+              : new EventMessage(
+                  List.of(), new EventMessage.DropReport(term.getGroupId(), dropped));
         },
         MIN_RETRY_DELAY_MILLIS,
         () -> {

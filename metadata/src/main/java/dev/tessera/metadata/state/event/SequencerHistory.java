@@ -8,8 +8,8 @@ import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.rpc.Codec;
 
 /**
- * A ring of checkpoints, one for each recent batch with events. It
- * orders the event of a write that commits after the concurrent write that replaces it.
+ * A ring of checkpoints, one for each recent batch with events. It orders the event of a write that
+ * commits after the concurrent write that replaces it.
  */
 final class SequencerHistory {
   /** Exceeds the batches within the lifetime of a write. Part of the log format. */

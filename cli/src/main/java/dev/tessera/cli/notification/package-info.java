@@ -1,0 +1,5 @@
+/** The commands for webhooks and for a bucket's notifications. */
+@NullMarked
+package dev.tessera.cli.notification;
+
+import org.jspecify.annotations.NullMarked;
