@@ -17,14 +17,14 @@ final class ScenarioOptions {
       converter = ScenarioConverter.class,
       defaultValue = "main",
       description =
-          "main, viral, hot-object, shared-key, photos, bulk-upload, slow-clients, slow-uploads, idle-connections, new-connections, contended-key, busy-listings, partial-prefixes, previews, video-ranges, metadata-copies, slow-downloads, overload, noisy-listings, noisy-downloads, noisy-uploads, noisy-denied-puts, noisy-hot-key, multipart, recursive-list or delete-objects.")
+          "main, viral, hot-object, shared-key, photos, bulk-upload, slow-clients, slow-uploads, cellular-uploads, idle-connections, new-connections, contended-key, busy-listings, partial-prefixes, previews, video-ranges, metadata-copies, slow-downloads, overload, noisy-listings, noisy-downloads, noisy-uploads, noisy-denied-puts, noisy-hot-key, multipart, recursive-list or delete-objects.")
   Scenario scenario = Scenario.MAIN;
 
   @Option(
       names = "--write-rate",
       paramLabel = "N",
       description =
-          "Scenario writes per second; 0 runs a closed loop. Default: viral 60000, hot-object 0, shared-key 10, photos none, bulk-upload 0, slow-clients 10, slow-uploads 4000, busy-listings and partial-prefixes 10, metadata-copies 0.")
+          "Scenario writes per second; 0 runs a closed loop. Default: viral 60000, hot-object 0, shared-key 10, photos none, bulk-upload 0, slow-clients 10, slow-uploads 4000, cellular-uploads 40, busy-listings and partial-prefixes 10, metadata-copies 0.")
   @Nullable Double writeRate;
 
   @Option(

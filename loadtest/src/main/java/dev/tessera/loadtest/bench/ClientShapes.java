@@ -29,6 +29,8 @@ import java.util.random.RandomGenerator;
 final class ClientShapes {
   private static final Duration ROUND_TRIP = Duration.ofMillis(100);
   private static final double SLOW_UPLOAD_RATE = 4_000;
+  private static final double CELLULAR_UPLOAD_RATE = 40;
+  private static final Duration PACKET_INTERVAL = Duration.ofMillis(4);
   private static final int MAX_IN_FLIGHT_COUNT = 4_096;
   private static final int IDLE_CONNECTION_COUNT = 15_000;
 
@@ -68,21 +70,31 @@ final class ClientShapes {
   }
 
   List<TrafficSpec> createSlowUploads() {
+    return createUploads(Scenarios.VIRAL_SIZES, SLOW_UPLOAD_RATE, Link.ofBodyDelay(ROUND_TRIP));
+  }
+
+  List<TrafficSpec> createCellularUploads() {
+    return createUploads(
+        SizeDistribution.ofSize(1 << 20),
+        CELLULAR_UPLOAD_RATE,
+        Link.ofPacketInterval(PACKET_INTERVAL));
+  }
+
+  private List<TrafficSpec> createUploads(SizeDistribution sizes, double defaultRate, Link link) {
     int maxCount =
         Math.min(
-            DataSetSpec.computeMaxCount(1, settings.maxLiveBytes(), Scenarios.VIRAL_SIZES),
+            DataSetSpec.computeMaxCount(1, settings.maxLiveBytes(), sizes),
             Catalog.MAX_KEYS_PER_PREFIX);
     DataSet dataSet =
-        scenarios.openDataSet(
-            "uploads", 1, maxCount, maxCount, scenario.nameOrder(), Scenarios.VIRAL_SIZES);
-    double rate = requireNonNullElse(scenario.writeRate(), SLOW_UPLOAD_RATE);
+        scenarios.openDataSet("uploads", 1, maxCount, maxCount, scenario.nameOrder(), sizes);
+    double rate = requireNonNullElse(scenario.writeRate(), defaultRate);
     Pace pace =
         new Pace(
             threadCount,
             scenarios.getConnections(MAX_IN_FLIGHT_COUNT),
             rate,
             rate,
-            selectLink(Link.ofBodyDelay(ROUND_TRIP)));
+            selectLink(link));
     return List.of(
         scenarios.createTraffic("uploads", pace, dataSet, createUniformWorkload("put=1")));
   }

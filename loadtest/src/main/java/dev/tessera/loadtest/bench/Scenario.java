@@ -20,6 +20,8 @@ public enum Scenario {
   SLOW_CLIENTS,
   /** Small uploads into one prefix, whose bodies follow their heads after 100 ms. */
   SLOW_UPLOADS,
+  /** Uploads of photos in packets of 1,400 bytes, 4 ms apart. */
+  CELLULAR_UPLOADS,
   /** Thousands of connections, each with a request every 30 s. */
   IDLE_CONNECTIONS,
   /** Reads that each open a connection. */

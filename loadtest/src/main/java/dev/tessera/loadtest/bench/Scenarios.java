@@ -89,6 +89,7 @@ public final class Scenarios {
               case IDLE_CONNECTIONS -> shapes.createIdleConnections();
               case NEW_CONNECTIONS -> shapes.createNewConnections();
               case OVERLOAD -> shapes.createOverload(openMainDataSet());
+              case CELLULAR_UPLOADS -> shapes.createCellularUploads();
               case CONTENDED_KEY -> shapes.createContendedKey();
               case SLOW_DOWNLOADS -> shapes.createSlowDownloads();
               case BUSY_LISTINGS -> content.createBusyListings();

@@ -97,12 +97,13 @@ final class Connection extends ByteToMessageDecoder {
             reportTransfer(byteCount);
             isSendingBody = end < payload.length();
             if (isSendingBody) {
+              Link link = client.getLink();
               // A scheduled task runs after the loop's next poll, so responses are read in between.
               output
                   .eventLoop()
                   .schedule(
                       () -> writeNextChunk(output, payload, end),
-                      end == 0 ? client.getLink().bodyDelay().toNanos() : 0,
+                      (end == 0 ? link.bodyDelay() : link.packetInterval()).toNanos(),
                       TimeUnit.NANOSECONDS);
             }
           }

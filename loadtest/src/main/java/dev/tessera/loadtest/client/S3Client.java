@@ -47,6 +47,9 @@ public final class S3Client implements CallSender {
   private static final int LOOPBACK_ADDRESS_COUNT = 64;
   private static final int THROTTLED_CHUNK_BYTES = 16 << 10;
 
+  /** The payload of a packet on a cellular link. */
+  private static final int PACKET_BYTES = 1_400;
+
   /** Without a limit, the kernel would receive megabytes at full speed. */
   private static final int THROTTLED_SOCKET_BUFFER_BYTES = 64 << 10;
 
@@ -170,6 +173,9 @@ public final class S3Client implements CallSender {
 
   /** Returns the most bytes of a request body that one buffer holds. */
   int getChunkBytes() {
+    if (!link.packetInterval().isZero()) {
+      return PACKET_BYTES;
+    }
     return isThrottled() ? THROTTLED_CHUNK_BYTES : ReusableBuffer.CAPACITY_BYTES;
   }
 

@@ -63,9 +63,21 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   private LoopState loop;
   private @Nullable Exchange exchange;
   private @Nullable ScheduledFuture<?> timeoutCheck;
+
+  /** Null unless a body is incomplete. */
+  private @Nullable ReceiveWatermark watermark;
+
   private long wireLength;
   private long readStopNanos;
+
+  /** Whether the connection has room for input. */
   private boolean reading = true;
+
+  /** Whether it waits in the loop's {@link BulkReadQueue}. */
+  private boolean awaitsBulkRead;
+
+  /** The bytes that the current read has added to an unfinished body. */
+  private int readBodyByteCount;
 
   private boolean writing;
   private boolean moving;
@@ -195,7 +207,35 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    if (!loop.bulkReads.recordRead(readBodyByteCount) && !awaitsBulkRead) {
+      awaitsBulkRead = true;
+      loop.bulkReads.addWaiter(this::endBulkReadWait);
+      updateAutoRead();
+    }
+    readBodyByteCount = 0;
+    updateWatermark();
     updateReading();
+  }
+
+  private void updateWatermark() {
+    long missingByteCount = decoder.getMissingByteCount();
+    if (missingByteCount > 0) {
+      watermark = watermark == null ? new ReceiveWatermark(channel) : watermark;
+      watermark.adjustTo(
+          missingByteCount - (usesTls() ? ReceiveWatermark.MAX_TLS_RECORD_BYTES : 0));
+    } else if (watermark != null) {
+      watermark.adjustTo(0);
+      watermark = null;
+    }
+  }
+
+  private void endBulkReadWait() {
+    awaitsBulkRead = false;
+    updateAutoRead();
+  }
+
+  private void updateAutoRead() {
+    channel.config().setAutoRead(reading && !awaitsBulkRead);
   }
 
   @Override
@@ -292,7 +332,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
       } else if (exchange != null && !exchange.getBody().isReceived()) {
         exchange.recordHold(System.nanoTime() - readStopNanos);
       }
-      channel.config().setAutoRead(shouldRead);
+      updateAutoRead();
     }
   }
 
@@ -438,8 +478,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
    * Moves an idle connection. It gets no event from here until the other loop has registered it.
    */
   private void moveToLoop(LoopState target) {
-    if (!isConnected()
-        || (!handshaking && (exchange != null || suspended || target.equals(loop)))) {
+    if (!isConnected() || (!handshaking && (!isMovable() || target.equals(loop)))) {
       return;
     }
     moving = true;
@@ -447,7 +486,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
         .deregister()
         .addListener(_ -> {
           // The deregistration is a task, before which the loop may have read another request.
-          LoopState next = exchange == null && !suspended ? target : loop;
+          LoopState next = isMovable() ? target : loop;
           requireNonNull(timeoutCheck).cancel(false);
           loop = next;
           next.eventLoop
@@ -461,6 +500,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
                 }
               });
         });
+  }
+
+  private boolean isMovable() {
+    return exchange == null && !suspended && !awaitsBulkRead;
   }
 
   /** Runs {@code task} on the connection's loop, even if that changes meanwhile. */
@@ -538,6 +581,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     if (current.getRequest().mayWrite()) {
       current.recordContent(content.readableBytes(), loop.stalls);
     }
+    readBodyByteCount = isLast ? 0 : readBodyByteCount + content.readableBytes();
     body.addContent(content, isLast);
     if (body.isReceived() && current.responseWritten) {
       finishExchange(current);

@@ -100,6 +100,13 @@ final class RequestDecoder {
     return input.isReadable();
   }
 
+  /** Returns the bytes of the current body or chunk that are not in the input yet. */
+  long getMissingByteCount() {
+    return state == State.CONTENT || state == State.CHUNK_CONTENT
+        ? Math.max(0, remainingBytes - input.readableBytes())
+        : 0;
+  }
+
   /** Releases the input, and ignores any later input. */
   void discardInput() {
     state = State.DISCARDING;
