@@ -13,12 +13,6 @@ public final class Exchange {
   /** Precedes any time. */
   public static final long UNKNOWN_TIME = Long.MIN_VALUE / 2;
 
-  /** Below the first receive window of a connection, which is 64 KiB on Linux. */
-  private static final long MAX_BUFFERED_BODY_BYTES = 32 << 10;
-
-  /** Shorter holds are ordinary flow control. Counting them would fail concurrent uploads. */
-  private static final long MIN_HOLD_NANOS = 50_000_000;
-
   private static final long MAX_HELD_NANOS = 10_000_000_000L;
 
   /** Half of the heap for each connection. The rest is for the objects of a request of any size. */
@@ -34,12 +28,9 @@ public final class Exchange {
   private final boolean reusesConnection;
 
   private long readNanos;
-  private long bodyBytes;
-  private long heldNanos;
-  private long stalledNanos;
 
-  /** The stalls of the loop that cannot have delayed this request. */
-  private long earlierStallNanos;
+  /** Null until a body is read. */
+  private @Nullable BodyDelay bodyDelay;
 
   boolean responseStarted;
   boolean responseWritten;
@@ -113,32 +104,30 @@ public final class Exchange {
         : DISCONNECTED;
   }
 
-  /**
-   * Returns by how much the gateway itself may have delayed that arrival, by not reading a body
-   * that a socket's buffer may not hold: the sum of its long holds and of its loop's stalls. Call
-   * it after a poll.
-   */
+  /** Returns the {@link BodyDelay} of that arrival. Call it after a poll. */
   public long getHeldNanos() {
-    return bodyBytes > MAX_BUFFERED_BODY_BYTES
+    return bodyDelay != null
         ? Math.min(
-            heldNanos + stalledNanos,
+            bodyDelay.computeNanos(readNanos),
             Math.clamp(readNanos - getEarliestSendNanos(), 0, MAX_HELD_NANOS))
         : 0;
   }
 
   /** The gateway has not read the socket for {@code nanos}, because the body was not consumed. */
   void recordHold(long nanos) {
-    heldNanos += nanos >= MIN_HOLD_NANOS ? nanos : 0;
+    getBodyDelay().recordHold(nanos, System.nanoTime());
   }
 
   void recordContent(int byteCount, LoopStalls stalls) {
     readNanos = System.nanoTime();
-    long totalNanos = stalls.getTotalNanos(readNanos);
-    if (bodyBytes == 0) {
-      earlierStallNanos = totalNanos - stalls.getRecentStallNanos(readNanos);
+    getBodyDelay().recordContent(byteCount, stalls, readNanos);
+  }
+
+  private BodyDelay getBodyDelay() {
+    if (bodyDelay == null) {
+      bodyDelay = new BodyDelay();
     }
-    stalledNanos = totalNanos - earlierStallNanos;
-    bodyBytes += byteCount;
+    return bodyDelay;
   }
 
   /**
