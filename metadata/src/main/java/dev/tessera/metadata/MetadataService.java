@@ -29,6 +29,7 @@ import dev.tessera.protocol.metadata.MetadataRpc.ScanRequest;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.metadata.UsageRpc;
+import dev.tessera.protocol.metadata.WriteOrderRpc;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.task.TaskStatus;
 import dev.tessera.protocol.witness.WitnessRpc;
@@ -131,6 +132,10 @@ public final class MetadataService {
         scheduler,
         call ->
             getLeader(call.request().groupId()).enqueueWrite(call.request(), call.deferrable()));
+    server.register(
+        WriteOrderRpc.RELEASE_KEY,
+        scheduler,
+        request -> getLeader(request.groupId()).releaseKey(request.key(), request.arrivalNanos()));
     server.register(
         MetadataRpc.REPORT_CORRUPT_WITNESS,
         scheduler,

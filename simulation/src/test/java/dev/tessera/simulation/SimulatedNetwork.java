@@ -1,5 +1,7 @@
 package dev.tessera.simulation;
 
+import dev.tessera.protocol.metadata.MetadataRpc;
+import dev.tessera.protocol.metadata.WriteOrderRpc;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** Carries encoded messages between nodes, and loses, duplicates, delays and reorders them. */
 final class SimulatedNetwork {
@@ -37,6 +40,7 @@ final class SimulatedNetwork {
   private final Map<Node, Map<Integer, Deque<Runnable>>> retainedRequests = new HashMap<>();
   private final List<Integer> silentMethodIds = new ArrayList<>();
   private final List<Hold> holds = new ArrayList<>();
+  private final Map<Node, IntSupplier> writeDelays = new HashMap<>();
   private double faultProbability;
   private PacketCounter packets;
   private List<RpcMethod<?, ?>> slowMethods = List.of();
@@ -68,6 +72,11 @@ final class SimulatedNetwork {
    */
   void setSlowMethods(List<RpcMethod<?, ?>> methods) {
     slowMethods = methods;
+  }
+
+  /** Delays each metadata write of {@code client}, and its response, as saturated queues do. */
+  void setWriteDelay(Node client, IntSupplier delayMillis) {
+    writeDelays.put(client, delayMillis);
   }
 
   /** Drops what {@code sender} sends to {@code receiver}, until the returned action runs. */
@@ -158,7 +167,7 @@ final class SimulatedNetwork {
       simulator.updateDigest(encodedRequest);
       scheduler.schedule(timeoutMillis, this::failWithTimeout);
       if (packets == null) {
-        sendMessage(client, server, slow, this::deliverRequest);
+        runAfterWriteDelay(() -> sendMessage(client, server, slow, this::deliverRequest));
       } else {
         packets.getConnection(client, scheduler, server).sendRequest(this::deliverRequest);
       }
@@ -169,6 +178,17 @@ final class SimulatedNetwork {
         retained.remove();
       }
       return result;
+    }
+
+    private void runAfterWriteDelay(Runnable send) {
+      IntSupplier delayMillis = writeDelays.get(client);
+      if (delayMillis != null
+          && List.of(MetadataRpc.WRITE, MetadataRpc.RELAY_WRITE, WriteOrderRpc.RELEASE_KEY)
+              .contains(method)) {
+        simulator.scheduleMicros(1_000L * delayMillis.getAsInt(), send);
+      } else {
+        send.run();
+      }
     }
 
     private void failWithTimeout() {
@@ -230,7 +250,8 @@ final class SimulatedNetwork {
             .getConnection(client, scheduler, server)
             .sendResponse(window, () -> scheduler.execute(completion));
       } else if (!silentMethodIds.contains(method.id())) {
-        sendMessage(server, client, slow, () -> scheduler.execute(completion));
+        runAfterWriteDelay(
+            () -> sendMessage(server, client, slow, () -> scheduler.execute(completion)));
       }
     }
   }

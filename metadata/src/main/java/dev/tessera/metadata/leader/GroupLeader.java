@@ -170,6 +170,11 @@ public final class GroupLeader {
         : bodyStage.addRequest(request, deferrable);
   }
 
+  public CompletableFuture<Empty> releaseKey(ObjectKey key, long arrivalNanos) {
+    fence.releaseKey(key, arrivalNanos);
+    return completedFuture(Empty.INSTANCE);
+  }
+
   private CompletableFuture<WriteResult> addToQueue(WriteRequest request, boolean deferrable) {
     CompletableFuture<WriteResult> result = queue.addRequest(request, deferrable);
     if (pipeline != null) {
@@ -340,6 +345,13 @@ public final class GroupLeader {
       load.recordWrites(requests, term.getMillis());
       tenants.onBatchFinished(requests);
       eventDelivery.deliverEvents();
+    }
+
+    @Override
+    public void onBatchReturned() {
+      if (pipeline != null) {
+        pipeline.requestBatch();
+      }
     }
 
     @Override

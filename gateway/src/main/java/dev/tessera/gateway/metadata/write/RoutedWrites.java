@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RoutedWrites {
   private static final int MAX_PENDING_WRITE_COUNT = 32_768;
+  private static final int BUCKET_SLOT_COUNT = 256;
 
   /** Receives the committed writes whose object no later mutation of the batch has replaced. */
   public interface CommitListener {
@@ -53,6 +54,9 @@ public final class RoutedWrites {
   private final Counter overtakenWrites;
   private @Nullable BodyClient bodyClient;
   private int pendingCount;
+
+  /** Some buckets whose writes have returned a version. No bucket loses its versioning. */
+  private final long[] versionedBucketIds = new long[BUCKET_SLOT_COUNT];
 
   /** The many writes of one request, such as DeleteObjects, must not count as many clients. */
   private @Nullable ClientConnection lastMeteredConnection;
@@ -105,6 +109,17 @@ public final class RoutedWrites {
             : completedFuture(status));
   }
 
+  /** Returns false if {@code mutation} certainly cannot succeed without an effect. */
+  private boolean mayBeOverwritten(Mutation mutation) {
+    long bucketId = mutation.key().getBucketId();
+    return mutation.isUnconditionalOverwrite()
+        && versionedBucketIds[getBucketSlot(bucketId)] != bucketId;
+  }
+
+  private static int getBucketSlot(long bucketId) {
+    return Math.floorMod(bucketId, BUCKET_SLOT_COUNT);
+  }
+
   /** A write from its first attempt to its outcome. */
   private class RoutedWrite implements PendingWrite.Listener {
     private final WriteDeadline deadline;
@@ -151,6 +166,7 @@ public final class RoutedWrites {
       mutation = selectMutation(route);
       WriteRequest.Origin origin = order.createOrigin(calls, groupId);
       if (origin == null) {
+        order.releaseKey(calls, mutation.key());
         recordWriteEnd();
         listener.onWriteFailed(
             new RpcException(
@@ -193,6 +209,10 @@ public final class RoutedWrites {
         case WRONG_RANGE -> rerouteLater(groupId);
         case STALE_STAMP, BATCH_FULL, OVERTAKEN -> repeatWrite(result.status(), version);
         default -> {
+          if (result.version() != null) {
+            long bucketId = mutation.key().getBucketId();
+            versionedBucketIds[getBucketSlot(bucketId)] = bucketId;
+          }
           if (result.status() == MutationStatus.OK && version != 0 && !isSuperseded) {
             commitListener.onCommitted(groupId, version, mutation, result);
           }
@@ -230,7 +250,7 @@ public final class RoutedWrites {
           || Versions.getEpoch(version) > calls.getRecord(groupId).epoch()) {
         calls.getDirectory().requestRefresh(groupId); // For the leader and its clock.
       }
-      long delayMillis = order.recordRejection(status, version);
+      long delayMillis = order.recordRejection(calls, status, version, mayBeOverwritten(mutation));
       if (delayMillis == WriteOrder.NO_RETRY) {
         overtakenWrites.increment();
         recordWriteEnd();

@@ -2,13 +2,16 @@ package dev.tessera.gateway.metadata.write;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tessera.gateway.hedge.HedgePolicy;
 import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.gateway.metadata.directory.CommittedVersions;
 import dev.tessera.gateway.metadata.directory.GroupCalls;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
 import dev.tessera.gateway.metadata.directory.MonotonicClocks;
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.WriteOrderRpc;
 import dev.tessera.protocol.metadata.WriteRequest.Arrival;
 import dev.tessera.protocol.metadata.WriteRequest.Origin;
 import dev.tessera.rpc.NodeRef;
@@ -30,6 +33,17 @@ final class WriteOrder {
    */
   private static final long[] OVERTAKEN_DELAYS_MILLIS = {10, 50, 200, 400};
 
+  /** Those attempts end after this time, because the client's retry then succeeds sooner. */
+  private static final long MAX_OVERTAKEN_NANOS = 1_000_000_000;
+
+  /** A write that no overwrite can save waits only for a clock sample, if attempts are cheap. */
+  private static final long MAX_FAST_ROUND_TRIP_NANOS = 50_000_000;
+
+  /** A write that is stale more often waits for others, and is repeated after the delay below. */
+  private static final int MAX_IMMEDIATE_RETRY_COUNT = 8;
+
+  private static final long STALE_DELAY_MILLIS = 10;
+
   /** Below the time for which a leader reserves the key of a rejected write. */
   private static final long MAX_FIN_DELAY_MILLIS = 300;
 
@@ -49,7 +63,15 @@ final class WriteOrder {
   private long readNanos;
   private long arrivalNanos;
   private long heldNanos;
+  private int staleCount;
   private int overtakenCount;
+
+  /** The time that the overtaken attempts and their delays have taken. */
+  private long overtakenNanos;
+
+  // When the last attempt started, and its arrival time.
+  private long attemptNanos;
+  private @Nullable Arrival sentArrival;
 
   /** The arrival times that were sent, which are on the clocks of the leaders so far. */
   private long[] sentArrivals = NO_TIMES;
@@ -86,6 +108,7 @@ final class WriteOrder {
       return null;
     }
     long nowNanos = calls.getScheduler().getNanos();
+    attemptNanos = nowNanos;
     if (!hasTimes) {
       hasTimes = true;
       readNanos = Math.min(connection.getReadNanos(), nowNanos);
@@ -108,6 +131,7 @@ final class WriteOrder {
       stamp =
           Math.min(stamp, versions.getVersionBefore(groupId, connection.getEarliestSendNanos()));
     }
+    sentArrival = arrival;
     return new Origin(firstVersion, source.invocation(), stamp, arrival);
   }
 
@@ -116,9 +140,12 @@ final class WriteOrder {
    *
    * @param status {@code STALE_STAMP}, {@code BATCH_FULL} or {@code OVERTAKEN}
    * @param version the batch that has rejected the last attempt, or 0 if that is unknown
+   * @param mayBeOverwritten whether the write could succeed without an effect
    */
-  long recordRejection(MutationStatus status, long version) {
-    if (firstVersion == 0) {
+  long recordRejection(
+      GroupCalls calls, MutationStatus status, long version, boolean mayBeOverwritten) {
+    boolean wasFirstAttempt = firstVersion == 0;
+    if (wasFirstAttempt) {
       firstVersion = version;
     }
     if (status == MutationStatus.STALE_STAMP && mayPrecedeFin) {
@@ -128,11 +155,50 @@ final class WriteOrder {
     } else if (status == MutationStatus.STALE_STAMP && hasFinalStamp) {
       firstVersion = 0; // A write with a first version would reserve its key, probably in vain.
     } else if (status != MutationStatus.OVERTAKEN) {
-      return 0;
+      return status == MutationStatus.STALE_STAMP && ++staleCount > MAX_IMMEDIATE_RETRY_COUNT
+          ? STALE_DELAY_MILLIS
+          : 0;
     }
-    return overtakenCount < OVERTAKEN_DELAYS_MILLIS.length
-        ? OVERTAKEN_DELAYS_MILLIS[overtakenCount++]
-        : NO_RETRY;
+    if (overtakenCount == OVERTAKEN_DELAYS_MILLIS.length) {
+      return NO_RETRY;
+    }
+    long delayMillis = OVERTAKEN_DELAYS_MILLIS[overtakenCount++];
+    long roundTripNanos = calls.getScheduler().getNanos() - attemptNanos;
+    // A first attempt may have waited for a failover.
+    overtakenNanos += delayMillis * NANOS_PER_MILLI + (wasFirstAttempt ? 0 : roundTripNanos);
+    // A first attempt cannot prove that an overwrite was concurrent.
+    boolean mayGain =
+        mayBeOverwritten
+            ? wasFirstAttempt || overtakenNanos + roundTripNanos <= MAX_OVERTAKEN_NANOS
+            : roundTripNanos <= MAX_FAST_ROUND_TRIP_NANOS;
+    return mayGain || hasNewArrival(calls) ? delayMillis : NO_RETRY;
+  }
+
+  /** Lets the writes that wait for this one pass, because its client has left. */
+  void releaseKey(GroupCalls calls, ObjectKey key) {
+    if (sentArrival != null) {
+      // A reservation also ends by itself.
+      var _ =
+          calls.callNode(
+              calls.getRecord(groupId).leader(),
+              WriteOrderRpc.RELEASE_KEY,
+              new WriteOrderRpc.ReleaseRequest(groupId, key, sentArrival.nanos()),
+              HedgePolicy.CALL_TIMEOUT_MILLIS);
+    }
+  }
+
+  /** Returns whether the gateway has learned more about the leader's clock since the attempt. */
+  private boolean hasNewArrival(GroupCalls calls) {
+    Arrival sent = sentArrival;
+    Arrival next =
+        sent == null
+            ? null
+            : createArrival(calls.getDirectory(), calls.getRecord(groupId).leader());
+    return sent == null
+        || next == null
+        || next.clockId() != sent.clockId()
+        || next.nanos() != sent.nanos()
+        || next.heldNanos() + MIN_CORRECTION_NANOS < sent.heldNanos();
   }
 
   private long selectLeaderNanos(long convertedNanos) {
@@ -156,15 +222,13 @@ final class WriteOrder {
     long uncertainNanos = Math.max(0, leaderNanos - time.minNanos() - MAX_CLOCK_ERROR_NANOS);
     long processingMillis = source.deadline().localClockMillis() - readNanos / NANOS_PER_MILLI;
     CommittedVersions versions = directory.getCommittedVersions();
-    // Only a write that meets another one needs these.
-    boolean wasRejected = firstVersion != 0;
     return new Arrival(
         leader.id(),
         time.clockId(),
         leaderNanos,
         readNanos - arrivalNanos,
-        wasRejected ? versions.getVersionBefore(groupId, arrivalNanos - heldNanos) : 0,
-        wasRejected ? versions.getVersionAfter(groupId, readNanos) : 0,
+        versions.getVersionBefore(groupId, arrivalNanos - heldNanos),
+        firstVersion != 0 ? versions.getVersionAfter(groupId, readNanos) : 0,
         Math.clamp(processingMillis, 0, Integer.MAX_VALUE),
         source.isCheckOnly(),
         heldNanos + uncertainNanos);

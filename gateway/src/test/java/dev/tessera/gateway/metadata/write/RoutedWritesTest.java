@@ -13,9 +13,11 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.WriteOrderRpc;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteRequest.Origin;
 import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.protocol.object.VersionInfo;
 import dev.tessera.rpc.WireVersions;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
@@ -37,6 +39,8 @@ class RoutedWritesTest extends MockGroup implements ClientConnection {
   private final RoutedWrites writes =
       new RoutedWrites(queues, queues, (_, _, _, _) -> {}, new SimpleMeterRegistry());
   private final List<Origin> origins = new ArrayList<>();
+  private final List<Long> releasedArrivals = new ArrayList<>();
+  private MutationResult success = MutationResult.OK;
   private long leaderLatencyMillis = 1;
   private MutationStatus rejection = MutationStatus.STALE_STAMP;
   private int rejectionCount;
@@ -110,6 +114,7 @@ class RoutedWritesTest extends MockGroup implements ClientConnection {
 
     assertThat(writeAndWait()).isCompletedExceptionally();
     assertThat(origins).hasSize(1);
+    assertThat(releasedArrivals).containsExactly(origins.getFirst().arrival().nanos());
   }
 
   @Test
@@ -121,6 +126,33 @@ class RoutedWritesTest extends MockGroup implements ClientConnection {
     assertThat(writeAndWait()).isCompletedWithValue(MutationResult.of(MutationStatus.OVERTAKEN));
     assertThat(origins).hasSize(5);
     assertThat(origins.getLast().arrival().laterVersion()).isEqualTo(OPEN_VERSION + 11);
+  }
+
+  @Test
+  void failsAnOvertakenWriteOfAVersionedBucketAtOnceIfTheLeaderIsSlow() {
+    success = new MutationResult(MutationStatus.OK, VersionInfo.UNVERSIONED);
+    writeAndWait();
+    origins.clear();
+    rejection = MutationStatus.OVERTAKEN;
+    rejectionCount = Integer.MAX_VALUE;
+    leaderLatencyMillis = 150;
+
+    assertThat(writeAndWait()).isCompletedWithValue(MutationResult.of(MutationStatus.OVERTAKEN));
+    assertThat(origins).hasSize(1);
+    assertThat(origins.getFirst().arrival().earlierVersion()).isEqualTo(OPEN_VERSION + 2);
+  }
+
+  @Test
+  void repeatsAnOvertakenWriteOnlyOnceIfTheLeaderIsSlow() {
+    rejection = MutationStatus.OVERTAKEN;
+    rejectionCount = Integer.MAX_VALUE;
+    leaderLatencyMillis = 600;
+
+    assertThat(writeAndWait()).isCompletedWithValue(MutationResult.of(MutationStatus.OVERTAKEN));
+    assertThat(origins)
+        .extracting(Origin::firstVersion)
+        .containsOnly(0L, origins.getLast().firstVersion());
+    assertThat(origins.stream().distinct()).hasSize(2);
   }
 
   @ParameterizedTest
@@ -200,10 +232,14 @@ class RoutedWritesTest extends MockGroup implements ClientConnection {
 
   @Override
   public void handleRequest(Object request, CompletableFuture<Object> response) {
+    if (request instanceof WriteOrderRpc.ReleaseRequest release) {
+      releasedArrivals.add(release.arrivalNanos());
+      return;
+    }
     WriteRequest write =
         request instanceof MetadataRpc.WriteCall call ? call.request() : (WriteRequest) request;
     origins.add(write.origins().getFirst());
-    MutationResult result = MutationResult.of(rejectionCount-- > 0 ? rejection : MutationStatus.OK);
+    MutationResult result = rejectionCount-- > 0 ? MutationResult.of(rejection) : success;
     long version = OPEN_VERSION + 10 + origins.size();
     scheduler.schedule(
         leaderLatencyMillis,

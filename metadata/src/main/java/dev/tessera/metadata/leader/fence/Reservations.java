@@ -9,8 +9,16 @@ import java.util.Map;
  * this.
  */
 final class Reservations {
-  /** Covers a round trip of a distant gateway. A holder that has disconnected blocks this long. */
+  /** Covers a round trip of a distant gateway. A holder whose gateway fails blocks this long. */
   private static final long RESERVATION_NANOS = 500_000_000;
+
+  /** The same for a slow holder, whose round trip is estimated from its age. */
+  private static final long MAX_RESERVATION_NANOS = 1_500_000_000;
+
+  private static final int RESERVATION_TO_AGE_RATIO = 5;
+
+  /** Holders that keep a strict order may take a round trip each, so only this many do. */
+  private static final int MAX_ORDERED_HOLDER_COUNT = 16;
 
   /** A write may pass if it exceeds neither limit. */
   private record Reservation(long maxFirstVersion, long maxArrivalNanos, long endNanos) {}
@@ -53,11 +61,22 @@ final class Reservations {
     return false;
   }
 
+  /** Returns whether too many writes wait for the key {@code hash} to pass them one by one. */
+  boolean isCrowded(long hash) {
+    KeyReservations key = reservationsByHash.get(hash);
+    return key != null && key.reservationsByHolder.size() > MAX_ORDERED_HOLDER_COUNT;
+  }
+
+  /** Returns when a reservation ends whose holder has taken {@code ageNanos} to get here. */
+  static long computeEndNanos(long nowNanos, long ageNanos) {
+    return nowNanos
+        + Math.clamp(RESERVATION_TO_AGE_RATIO * ageNanos, RESERVATION_NANOS, MAX_RESERVATION_NANOS);
+  }
+
   /** Adds or replaces the reservations of {@code holder}. */
   void reserveKeys(
-      long[] hashes, long holder, long maxFirstVersion, long maxArrivalNanos, long nowNanos) {
-    Reservation reservation =
-        new Reservation(maxFirstVersion, maxArrivalNanos, nowNanos + RESERVATION_NANOS);
+      long[] hashes, long holder, long maxFirstVersion, long maxArrivalNanos, long endNanos) {
+    Reservation reservation = new Reservation(maxFirstVersion, maxArrivalNanos, endNanos);
     for (long hash : hashes) {
       KeyReservations key = reservationsByHash.computeIfAbsent(hash, _ -> new KeyReservations());
       key.hasExactLimits &= key.reservationsByHolder.put(holder, reservation) == null;

@@ -3,6 +3,7 @@ package dev.tessera.metadata.leader.fence;
 import dev.tessera.metadata.leader.fence.WriteHasher.Hashes;
 import dev.tessera.metadata.leader.fence.WriteTable.Bounds;
 import dev.tessera.metadata.leader.fence.WriteTable.Overwrite;
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's decision whether a write may follow the writes of its key that have passed. Two
@@ -60,6 +62,7 @@ public final class WriteFence {
   private final int leaderId;
   private final int clockId;
   private final Reservations reservations = new Reservations();
+  private final MinimumAges minimumAges = new MinimumAges();
   private final NavigableMap<Long, PendingBatch> pendingBatchesByVersion = new TreeMap<>();
 
   /** {@code leaderId} is the ID of this node, and {@code clockId} that of its process's clock. */
@@ -72,6 +75,7 @@ public final class WriteFence {
   /** The caller passes the results of the batch {@code version} to {@link #finishBatch}. */
   public Decisions decideBatch(List<WriteRequest> requests, long version, long nowNanos) {
     reservations.removeExpiredReservations(nowNanos);
+    minimumAges.removeExpiredEntries(nowNanos);
     // The batches of an earlier epoch have been applied or rejected.
     pendingBatchesByVersion.headMap(Versions.getOpenVersion(Versions.getEpoch(version))).clear();
     IntStream.Builder stale = IntStream.builder();
@@ -111,6 +115,14 @@ public final class WriteFence {
     }
   }
 
+  /** Ends the reservation of {@code key} by the write that arrived at {@code arrivalNanos}. */
+  public void releaseKey(ObjectKey key, long arrivalNanos) {
+    synchronized (recentWrites) {
+      Hashes hashes = recentWrites.getHasher().computeHashes(new Mutation.CheckAttempt(key));
+      reservations.releaseKeys(hashes.checked(), arrivalNanos);
+    }
+  }
+
   private Decision decideWrite(
       WriteRequest request, int requestIndex, int index, long version, long nowNanos) {
     Origin origin = request.findOrigin(index);
@@ -140,6 +152,7 @@ public final class WriteFence {
     recentWrites
         .getTable()
         .findLaterWrites(hashes.checked(), origin.stamp(), minArrivalNanos, later);
+    boolean hasLaterCommit = later.arrivalNanos > arrivalNanos + Arrival.DELAYED_TOLERANCE_NANOS;
     for (PendingBatch pending : pendingBatchesByVersion.values()) {
       for (long hash : hashes.checked()) {
         Bounds passed = pending.passedByHash().get(hash);
@@ -165,22 +178,39 @@ public final class WriteFence {
       decision = Decision.OVERTAKEN;
     }
     boolean isStale = Math.max(later.firstVersion, unknown.firstVersion) > origin.stamp();
+    long keyHash = hashes.checked()[0];
+    long ageNanos = nowNanos - arrivalNanos;
+    if (decision == Decision.OVERTAKEN
+        && hasLaterCommit
+        && findLaterOverwrite(mutation, keyHash, arrivalNanos) == null) {
+      minimumAges.recordOvertakenWrite(keyHash, arrivalNanos, nowNanos);
+    }
+    boolean isEarly =
+        arrival != null && origin.fencesOthers() && isEarly(keyHash, ageNanos, nowNanos);
     if (decision == Decision.PASS
         && (isStale
+            || isEarly
             || (origin.fencesOthers()
                 && reservations.blocksWrite(hashes.raised(), firstVersion, arrivalNanos)))) {
       // A write without an arrival time may be overtaken, which only its gateway can tell.
       if (arrival == null && origin.firstVersion() == 0) {
         return Decision.STALE;
       }
+      // Such a write will probably have only the tolerance of a delayed one when it returns.
+      boolean needsOrder =
+          (isEarly || ageNanos > Arrival.TOLERANCE_NANOS) && !reservations.isCrowded(keyHash);
+      long maxArrivalNanos =
+          Math.clamp(
+              minArrivalNanos + Arrival.TOLERANCE_NANOS,
+              arrivalNanos,
+              needsOrder ? arrivalNanos + Arrival.DELAYED_TOLERANCE_NANOS : Long.MAX_VALUE);
+      long maxFirstVersion = isStale ? version : Math.max(origin.stamp(), firstVersion);
       reservations.reserveKeys(
           hashes.checked(),
           holder,
-          isStale ? version : Math.max(origin.stamp(), firstVersion),
-          arrival == null
-              ? Long.MAX_VALUE
-              : Math.max(arrivalNanos, minArrivalNanos + Arrival.TOLERANCE_NANOS),
-          nowNanos);
+          isEarly ? Long.MAX_VALUE : maxFirstVersion,
+          arrival == null ? Long.MAX_VALUE : maxArrivalNanos,
+          Reservations.computeEndNanos(nowNanos, needsOrder ? ageNanos : 0));
       batch.reservedWrites().add(new ReservedWrite(requestIndex, index, hashes.checked(), holder));
       return Decision.STALE;
     }
@@ -196,6 +226,25 @@ public final class WriteFence {
     return decision;
   }
 
+  /** Returns whether a write must wait for slower ones that may have arrived before it. */
+  private boolean isEarly(long keyHash, long ageNanos, long nowNanos) {
+    if (ageNanos >= minimumAges.getMinAgeNanos(keyHash)) {
+      return false;
+    } else if (reservations.isCrowded(keyHash)) {
+      minimumAges.suspendKey(keyHash, nowNanos);
+      return false;
+    }
+    return true;
+  }
+
+  /** Returns the overwrite before which {@code mutation} could succeed without an effect. */
+  private @Nullable Overwrite findLaterOverwrite(
+      Mutation mutation, long keyHash, long arrivalNanos) {
+    return mutation.isUnconditionalOverwrite()
+        ? recentWrites.getTable().findLaterOverwrite(keyHash, arrivalNanos)
+        : null;
+  }
+
   private Decision compareArrivals(
       Mutation mutation,
       Hashes hashes,
@@ -207,8 +256,8 @@ public final class WriteFence {
     long laterNanos = later.getArrivalNanosAfter(arrival.earlierVersion());
     long unknownNanos = unknown.getArrivalNanosAfter(arrival.earlierVersion());
     Overwrite overwrite =
-        laterNanos > arrivalNanos && mutation.isUnconditionalOverwrite()
-            ? recentWrites.getTable().findLaterOverwrite(hashes.checked()[0], arrivalNanos)
+        laterNanos > arrivalNanos
+            ? findLaterOverwrite(mutation, hashes.checked()[0], arrivalNanos)
             : null;
     // The overwrite then reached the leader after this write had been read, and its client was
     // still connected at that time.

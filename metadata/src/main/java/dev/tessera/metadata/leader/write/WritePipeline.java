@@ -55,6 +55,9 @@ public final class WritePipeline {
      */
     void onBatchFinished(List<WriteRequest> requests, @Nullable ApplyResult result);
 
+    /** Called when the queue has got a batch back, possibly after the next epoch has opened. */
+    void onBatchReturned();
+
     void onValidations(int count);
 
     /** Returns whether the next batch must wait. Each heartbeat asks again. */
@@ -182,9 +185,17 @@ public final class WritePipeline {
                     decisions.overwrittenIndexes(),
                     /* keepsNullIndex= */ isFinalized),
                 writes),
-        () ->
-            WriteQueue.failWrites(
-                writes, "epoch=" + record.epoch() + " ended before the proposal"));
+        () -> returnBatch(writes));
+  }
+
+  /** The next epoch takes {@code writes}, which saves their gateways a round trip. */
+  private void returnBatch(List<PendingWrite> writes) {
+    if (term.isActive()) {
+      queue.returnBatch(writes);
+      listener.onBatchReturned();
+    } else {
+      WriteQueue.failWrites(writes, "epoch=" + record.epoch() + " ended before the proposal");
+    }
   }
 
   private void sendHeartbeats() {

@@ -8,10 +8,10 @@ import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.rpc.RpcException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** The write requests that wait for a batch. They stay queued during an epoch change. */
@@ -26,7 +26,7 @@ public final class WriteQueue {
 
   record PendingWrite(WriteRequest request, int byteCount, CompletableFuture<WriteResult> result) {}
 
-  private final Queue<PendingWrite> writes = new ArrayDeque<>();
+  private final Deque<PendingWrite> writes = new ArrayDeque<>();
   private final Map<WriteRequest.Id, CompletableFuture<WriteResult>> pendingResults =
       new HashMap<>();
   private int queuedBytes;
@@ -90,6 +90,16 @@ public final class WriteQueue {
       mutationCount -= batch.getLast().request().mutations().size();
     }
     return batch;
+  }
+
+  /** Puts a {@code batch} that was never proposed before all other requests. */
+  void returnBatch(List<PendingWrite> batch) {
+    allDeferrable = false;
+    for (PendingWrite write : batch.reversed()) {
+      writes.addFirst(write);
+      queuedBytes += write.byteCount();
+      mutationCount += write.request().mutations().size();
+    }
   }
 
   private static int estimateBytes(WriteRequest request) {

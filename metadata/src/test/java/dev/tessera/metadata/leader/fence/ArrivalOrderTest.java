@@ -28,7 +28,7 @@ import dev.tessera.protocol.metadata.WriteRequest.Arrival;
 import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.object.ObjectRecord;
-import dev.tessera.rpc.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -275,7 +275,6 @@ class ArrivalOrderTest {
 
   /** Each attempt waits 300 ms in its gateway, while a faster gateway writes the key. */
   @Test
-  @ExpectedFailure("An overtaken write reserves nothing, so each of its retries is overtaken too")
   void passesARetryThroughASlowGatewayInAVersionedBucket() {
     group.write(
         new Mutation.ChangeSettings(
@@ -294,6 +293,46 @@ class ArrivalOrderTest {
   }
 
   @Test
+  void holdsBackNoWriteOnceTheSlowGatewayHasHadTimeForItsRetry() {
+    overtakeTwoWrites();
+    assertThat(new Write("early").send()).isEqualTo(STALE_STAMP);
+
+    advanceClock(2_500);
+
+    assertThat(new Write("next").send()).isEqualTo(OK);
+  }
+
+  @Test
+  void holdsBackNoWriteOfAKeyWithManyWriters() {
+    overtakeTwoWrites();
+    List<Write> writes = new ArrayList<>();
+    for (int count = 0; count < 40; count++) {
+      writes.add(new Write("early"));
+      writes.getLast().send();
+    }
+
+    assertThat(writes.getFirst().send()).isEqualTo(OK);
+  }
+
+  /** The stale write returns at an age of 900 ms, when it has a tolerance of 10 ms. */
+  @Test
+  void holdsBackAWriteWithinTheToleranceOfASlowStaleOne() {
+    Write slow = new Write("slow");
+    slow.stamp = group.getState().version();
+    new Write("concurrent").send();
+    advanceClock(50);
+    Write newer = new Write("newer");
+    advanceClock(250);
+    assertThat(slow.send()).isEqualTo(STALE_STAMP);
+    advanceClock(550);
+    assertThat(newer.send()).isEqualTo(STALE_STAMP);
+    advanceClock(50);
+
+    assertThat(slow.send()).isEqualTo(OK);
+    assertThat(newer.send()).isEqualTo(OK);
+  }
+
+  @Test
   void holdsBackTheWritesThatWouldOvertakeAStaleOne() {
     Write stale = new Write("stale");
     stale.stamp = group.getState().version();
@@ -305,6 +344,19 @@ class ArrivalOrderTest {
     assertThat(newer.send()).isEqualTo(STALE_STAMP);
     assertThat(stale.send()).isEqualTo(OK);
     assertThat(newer.send()).isEqualTo(OK);
+  }
+
+  @Test
+  void holdsBackNoWriteForAStaleOneWhoseGatewayHasReleasedTheKey() {
+    Write stale = new Write("stale");
+    stale.stamp = group.getState().version();
+    new Write("concurrent").send();
+    assertThat(stale.send()).isEqualTo(STALE_STAMP);
+    advanceClock(300);
+
+    fence.releaseKey(createKey("key"), stale.arrivalNanos);
+
+    assertThat(new Write("newer").send()).isEqualTo(OK);
   }
 
   @Test
@@ -476,6 +528,11 @@ class ArrivalOrderTest {
 
     assertThat(delayed.send()).isEqualTo(OVERTAKEN);
     assertThat(copy.send()).isEqualTo(OK);
+  }
+
+  private void overtakeTwoWrites() {
+    overtakeWrite(createConditionalPut("*"));
+    overtakeWrite(createConditionalPut("*"));
   }
 
   private Write overtakeWrite(Mutation mutation) {
