@@ -26,6 +26,11 @@
       <type>test-jar</type>
     </dependency>
     <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-disk</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>s3</artifactId>
       <scope>test</scope>

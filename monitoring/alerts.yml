@@ -132,3 +132,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Witnesses or leaders change continually. Check for overload and packet loss."
+      - alert: TesseraErasureHeldBack
+        expr: max by (node_name) (tessera_cluster_erasure_holder) > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node_name }} has held back the erasure for 6 hours. Run 'tessera status' and 'tessera task list'."
+      - alert: TesseraErasureOverdue
+        expr: min(tessera_cluster_erasure_margin_seconds) < 0 and max(tessera_cluster_erased_before_seconds) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Removed objects may be on a disk beyond their erasure deadline. Run 'tessera status'."

@@ -16,6 +16,7 @@ import dev.tessera.protocol.blob.BlobReport;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.DiskRpc;
 import dev.tessera.protocol.blob.LocalBlobs;
+import dev.tessera.protocol.cluster.ErasureReport;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcServer;
 import io.micrometer.core.instrument.Counter;
@@ -168,6 +169,11 @@ public final class BlobService implements AutoCloseable {
   /** Returns the state for a heartbeat. Callable from any thread, and does not touch a disk. */
   public BlobReport getReport() {
     return reporter.createReport();
+  }
+
+  /** Like {@link #getReport}. */
+  public ErasureReport getErasureReport() {
+    return reporter.createErasureReport();
   }
 
   /** Returns the scheduler of the node, and that of each open disk. */

@@ -13,14 +13,17 @@ import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.blob.DiskReport;
 import dev.tessera.protocol.blob.DiskReport.State;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.ErasureReport;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.WireVersions;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -76,6 +79,25 @@ final class DiskReporter {
             Integer.MAX_VALUE),
         reportsDisks ? volumes : volumes.stream().map(volume -> volume.withFault(null)).toList(),
         reportsDisks ? diskReports : List.of());
+  }
+
+  /** A disk whose store is not open may hold anything. */
+  ErasureReport createErasureReport() {
+    Map<String, DiskService> services = new HashMap<>();
+    disks
+        .listDisks()
+        .forEach(disk ->
+            Optional.ofNullable(disk.getService())
+                .ifPresent(service -> services.put(disk.getDirectory().toString(), service)));
+    return describeDisks().stream()
+        .map(DiskReport::directory)
+        .map(directory -> {
+          DiskService service = services.get(directory);
+          return service == null
+              ? new ErasureReport(0, 0, directory)
+              : service.getErasure().getReport(directory);
+        })
+        .reduce(ErasureReport.NO_DATA, ErasureReport::merge);
   }
 
   /** Only the store in which a volume lives speaks for its replica. */

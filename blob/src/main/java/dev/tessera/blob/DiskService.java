@@ -4,6 +4,7 @@ import dev.tessera.blob.node.BackgroundScheduler;
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.node.VolumeOwnership;
+import dev.tessera.blob.reconcile.StoreErasure;
 import dev.tessera.blob.reconcile.VolumeReconciler;
 import dev.tessera.blob.repair.MissedWrites;
 import dev.tessera.blob.repair.RepairService;
@@ -12,6 +13,7 @@ import dev.tessera.blob.store.BlobStore;
 import dev.tessera.blob.store.Compactor;
 import dev.tessera.blob.store.DiskSpace;
 import dev.tessera.blob.store.Scrubber;
+import dev.tessera.blob.store.SegmentEraser;
 import dev.tessera.blob.store.VolumeState;
 import dev.tessera.protocol.blob.BlobReport;
 import dev.tessera.protocol.blob.BlobRpc;
@@ -23,6 +25,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -50,6 +53,8 @@ final class DiskService implements AutoCloseable {
   private final MissedWrites missedWrites;
   private final RepairService repair;
   private final VolumeReconciler reconciler;
+  private final Compactor compactor;
+  private final StoreErasure erasure;
   private final DeletionHandler deletions;
   private final Executor indexPool;
   private final DiskReader smallReader;
@@ -103,6 +108,22 @@ final class DiskService implements AutoCloseable {
             shared.bucketLister(),
             shared.blockedSnapshots(),
             metrics);
+    BlobSettings settings = shared.settings();
+    compactor =
+        new Compactor(
+            store,
+            peers::getMillis,
+            settings.graceMillis(),
+            settings.scrubBytesPerSecond(),
+            metrics);
+    erasure =
+        new StoreErasure(
+            peers,
+            store,
+            reconciler,
+            new SegmentEraser(store, compactor, settings.scrubBytesPerSecond(), metrics),
+            shared.generation()::getCurrent,
+            InstantSource.system());
     deletions = new DeletionHandler(peers, store.getIndex(), shared.leases(), metrics);
     metrics.gauge("tessera.blob.disk.bytes", store.getIndex(), BlobIndex::getDiskBytes);
     metrics.gauge("tessera.blob.live.bytes", store.getIndex(), BlobIndex::computeLiveBytes);
@@ -132,6 +153,7 @@ final class DiskService implements AutoCloseable {
         "delete-sync", 0, DeletionHandler.SYNC_INTERVAL_MILLIS, deletions::syncDeletions);
     reconciler.start(scheduler, shared.settings().orphanIntervalMillis());
     startMaintenance();
+    erasure.start(scheduler);
   }
 
   private void startMaintenance() {
@@ -140,13 +162,7 @@ final class DiskService implements AutoCloseable {
     scheduler.scheduleTask(
         "index", 0, MAINTENANCE_INTERVAL_MILLIS, store.getIndex()::indexQueuedCommits);
     scheduler.scheduleTask("damage", 0, MAINTENANCE_INTERVAL_MILLIS, store.getIndex()::checkIntact);
-    Compactor compactor =
-        new Compactor(
-            store,
-            peers::getMillis,
-            settings.graceMillis(),
-            settings.scrubBytesPerSecond(),
-            metrics);
+
     scheduler.scheduleTask(
         "compact",
         0,
@@ -170,6 +186,10 @@ final class DiskService implements AutoCloseable {
 
   BlobStore getStore() {
     return store;
+  }
+
+  StoreErasure getErasure() {
+    return erasure;
   }
 
   BackgroundScheduler getScheduler() {

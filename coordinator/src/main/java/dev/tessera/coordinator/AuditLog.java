@@ -9,6 +9,7 @@ import dev.tessera.protocol.cluster.AuditRecord;
 import dev.tessera.protocol.cluster.CoordinatorRpc.AuditPage;
 import dev.tessera.rpc.Codec;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * The newest audit records of each category. They are rows of the coordinators' state machine, but
@@ -89,6 +91,25 @@ final class AuditLog {
         rows.delete(createRowKey(oldest));
       }
     }
+  }
+
+  /** Replaces the events from before {@code beforeMillis}, and adds the changes to {@code rows}. */
+  synchronized void replaceEvents(
+      long beforeMillis, UnaryOperator<AuditEvent> replacer, WriteSet rows) {
+    List<AuditRecord> records = new ArrayList<>();
+    for (byte[] encoded : encodedRecords.values()) {
+      AuditRecord stored = CODEC.decode(encoded);
+      AuditRecord replaced =
+          stored.timeMillis() < beforeMillis
+              ? new AuditRecord(
+                  stored.sequence(), stored.timeMillis(), replacer.apply(stored.event()))
+              : stored;
+      if (!replaced.equals(stored)) {
+        rows.put(createRowKey(stored.sequence()), CODEC.encode(replaced));
+      }
+      records.add(replaced);
+    }
+    restoreRecords(records);
   }
 
   synchronized AuditPage readPage(long afterSequence) {

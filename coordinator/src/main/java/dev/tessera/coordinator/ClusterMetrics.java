@@ -2,6 +2,7 @@ package dev.tessera.coordinator;
 
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
+import dev.tessera.protocol.cluster.ErasureStatus;
 import dev.tessera.protocol.cluster.NodeInfo;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -16,13 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class ClusterMetrics {
   private final MeterRegistry meters;
   private final MultiGauge impairedNodes;
+  private final MultiGauge erasureHolders;
   private volatile @Nullable ClusterStatus status;
   private volatile boolean waiting;
 
   ClusterMetrics(MeterRegistry meters) {
     this.meters = meters;
     impairedNodes = MultiGauge.builder("tessera.cluster.node.impaired").register(meters);
+    erasureHolders = MultiGauge.builder("tessera.cluster.erasure.holder").register(meters);
     registerGauge("coordinator.leader", _ -> 1);
+    registerErasureTime("cluster.erased.before.seconds", ErasureStatus::erasedBeforeMillis);
+    registerErasureTime("cluster.erasure.margin.seconds", ErasureStatus::marginMillis);
     Gauge.builder("tessera.coordinator.waiting", () -> waiting ? 1 : 0).register(meters);
     registerGauge("cluster.groups.stalled", cluster -> cluster.stalledGroupIds().size());
     registerGauge("cluster.gateways.serving", ClusterStatus::countServingGateways);
@@ -61,6 +66,14 @@ final class ClusterMetrics {
   void setStatus(@Nullable ClusterStatus status) {
     this.status = status;
     List<NodeStatus> nodes = status == null ? List.of() : status.nodes();
+    ErasureStatus erasure = status == null ? null : status.erasure();
+    erasureHolders.register(
+        (erasure == null ? List.<ErasureStatus.Holder>of() : erasure.holders())
+            .stream()
+                .map(ErasureStatus.Holder::nodeName)
+                .distinct()
+                .<MultiGauge.Row<?>>map(name -> MultiGauge.Row.of(Tags.of("node_name", name), 1))
+                .toList());
     impairedNodes.register(
         nodes.stream()
             .map(node -> node.info().name())
@@ -78,6 +91,13 @@ final class ClusterMetrics {
 
   void setWaiting(boolean waiting) {
     this.waiting = waiting;
+  }
+
+  private void registerErasureTime(String name, ToLongFunction<ErasureStatus> getMillis) {
+    registerGauge(
+        name,
+        cluster ->
+            cluster.erasure() == null ? 0 : getMillis.applyAsLong(cluster.erasure()) / 1_000);
   }
 
   private void registerNodeSum(String name, ToLongFunction<NodeStatus> getValue, String... tags) {

@@ -28,6 +28,7 @@ import dev.tessera.protocol.cluster.CoordinatorRpc.HeartbeatResponse;
 import dev.tessera.protocol.cluster.CoordinatorRpc.ResumeRequest;
 import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
 import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
+import dev.tessera.protocol.cluster.ErasureState;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.StateDelta;
@@ -343,6 +344,7 @@ final class CoordinatorLeader {
     ClusterView view = slowNodes.markSlowNodes(buildView(state), nowMillis);
     metrics.setStatus(buildStatus(view, state));
     membership.convergeVoters(view, publisher.getPublishedMap());
+    ErasurePlanner erasure = createErasurePlanner(view, state);
     List<StateChange> changes =
         formed || canForm(view)
             ? PlacementPlanner.planChanges(
@@ -352,7 +354,11 @@ final class CoordinatorLeader {
                 context.random())
             : PlacementPlanner.planNodes(view);
     if (!formed && changes.stream().anyMatch(StateChange.PutGroup.class::isInstance)) {
-      changes.add(WireVersionCommands.selectInitialVersion(view));
+      StateChange.RaiseWireVersion initial = WireVersionCommands.selectInitialVersion(view);
+      changes.add(initial);
+      if (initial.version() >= ErasureState.WIRE_VERSION) {
+        changes.add(erasure.planFormation(context.settings().erasureDeadlineMillis()));
+      }
     }
     for (StateChange change : changes) {
       if (change instanceof StateChange.RemoveNode(int nodeId)) {
@@ -361,6 +367,12 @@ final class CoordinatorLeader {
     }
     changes.stream().limit(MAX_LOGGED_CHANGES).forEach(change -> LOG.info("Placement: {}", change));
     changes.addAll(formerIdExpiry.planRemovals(state, nowMillis));
+    if (formed) {
+      changes.addAll(erasure.planChanges(context.settings().erasureDeadlineMillis()));
+      if (changes.isEmpty() && erasure.needsEntry()) {
+        writer.appendEmptyEntry();
+      }
+    }
     return new Edit(changes, null);
   }
 
@@ -386,7 +398,13 @@ final class CoordinatorLeader {
             groupId -> tracker.wasRecentlyOpen(groupId, scheduler.getMillis()),
             tracker.findClockSkews(view),
             getWaitReason())
-        .withCoordinators(membership.listResponsiveVoters());
+        .withLeaderState(
+            membership.listResponsiveVoters(), createErasurePlanner(view, state).buildStatus());
+  }
+
+  private ErasurePlanner createErasurePlanner(ClusterView view, ClusterState state) {
+    return new ErasurePlanner(
+        view, state, context.wallClock().millis() + tracker.computeClockOffsetMillis());
   }
 
   private @Nullable String getWaitReason() {

@@ -1,5 +1,7 @@
 package dev.tessera.coordinator;
 
+import dev.tessera.protocol.cluster.ErasureState;
+
 /**
  * The coordinator's settings.
  *
@@ -7,12 +9,21 @@ package dev.tessera.coordinator;
  * @param replaceAfterMillis how long a storage node may be down before its replicas are replaced
  * @param expectedStorageCount storage nodes that must run before the cluster forms. The groups of
  *     these nodes divide the key space; later groups start empty.
+ * @param erasureDeadlineMillis see {@link ErasureState}
  */
 public record CoordinatorSettings(
-    int groupCount, long replaceAfterMillis, int expectedStorageCount) {
+    int groupCount, long replaceAfterMillis, int expectedStorageCount, long erasureDeadlineMillis) {
   public static final CoordinatorSettings DEFAULTS = new CoordinatorSettings(3, 300_000, 3);
 
   private static final int MAX_GROUP_COUNT = 64;
+
+  public CoordinatorSettings(int groupCount, long replaceAfterMillis, int expectedStorageCount) {
+    this(
+        groupCount,
+        replaceAfterMillis,
+        expectedStorageCount,
+        ErasureState.INITIAL.deadlineMillis());
+  }
 
   public CoordinatorSettings {
     if (groupCount < 1 || groupCount > MAX_GROUP_COUNT) {

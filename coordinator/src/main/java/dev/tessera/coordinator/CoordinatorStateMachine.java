@@ -12,6 +12,7 @@ import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.CommitMark;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandRequest;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
+import dev.tessera.protocol.cluster.ErasureState;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.StateDelta;
 import dev.tessera.raft.StateMachine;
@@ -187,6 +188,12 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
     if (entry.audit != null) {
       auditLog.appendBatch(entry.audit, rows);
     }
+    for (StateChange change : delta.changes()) {
+      if (change instanceof StateChange.PutErasure(ErasureState erasure)
+          && erasure.cleanedBeforeMillis() > getCleanedBeforeMillis()) {
+        eraseNames(applied.state.apply(delta), erasure.cleanedBeforeMillis(), rows);
+      }
+    }
     List<CommandRequest> nextDeferred = updateDeferredRequests(entry, rows);
     requireNonNull(store).write(rows, index);
     if (delta.version() > delta.baseVersion()) {
@@ -199,6 +206,23 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
     }
     deferredRequests = nextDeferred;
     return true;
+  }
+
+  @Override
+  public long getCleanedBeforeMillis() {
+    return applied.state.map().getErasure().cleanedBeforeMillis();
+  }
+
+  /** No retry needs the receipt of a bucket whose former ID has expired. */
+  private void eraseNames(ClusterState state, long beforeMillis, WriteSet rows) {
+    auditLog.replaceEvents(beforeMillis, event -> AuditRedaction.redactEvent(state, event), rows);
+    for (Receipt receipt : List.copyOf(receiptsBySlot.values())) {
+      Bucket bucket = receipt.result.bucket();
+      if (bucket != null && AuditRedaction.isDeletedBucket(state, bucket.name())) {
+        rows.delete((RECEIPT_PREFIX + receipt.slot).getBytes(UTF_8));
+        removeReceipt(receipt.slot);
+      }
+    }
   }
 
   private List<CommandRequest> updateDeferredRequests(Entry entry, WriteSet rows) {
@@ -224,14 +248,19 @@ final class CoordinatorStateMachine implements StateMachine<Boolean> {
     leaderStopListener.run();
   }
 
-  private void addReceipt(Receipt receipt) {
-    Receipt evicted = receiptsBySlot.put(receipt.slot, receipt);
+  private void removeReceipt(int slot) {
+    Receipt evicted = receiptsBySlot.remove(slot);
     if (evicted != null) {
       results.remove(evicted.requestId);
       if (evicted.call != null) {
         receiptsByCallHash.remove(evicted.call.hash(), evicted);
       }
     }
+  }
+
+  private void addReceipt(Receipt receipt) {
+    removeReceipt(receipt.slot);
+    receiptsBySlot.put(receipt.slot, receipt);
     if (receipt.call != null) {
       // A restore adds the receipts in the order of their row keys.
       receiptsByCallHash.merge(

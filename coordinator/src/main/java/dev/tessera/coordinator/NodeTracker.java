@@ -137,6 +137,14 @@ final class NodeTracker {
     return openMillis != null && nowMillis - openMillis < MAX_EPOCH_CHANGE_MILLIS;
   }
 
+  /** Returns how far the median of the nodes' clocks is ahead of this one, or 0 if they agree. */
+  long computeClockOffsetMillis() {
+    long[] offsets =
+        heartbeats.values().stream().mapToLong(Received::clockOffsetMillis).sorted().toArray();
+    long medianMillis = offsets.length == 0 ? 0 : offsets[(offsets.length - 1) / 2];
+    return Math.abs(medianMillis) > MAX_CLOCK_OFFSET_MILLIS ? medianMillis : 0;
+  }
+
   List<ClockSkew> findClockSkews(ClusterView view) {
     return heartbeats.values().stream()
         .filter(received -> received.skewedCount >= MIN_SKEWED_HEARTBEAT_COUNT)

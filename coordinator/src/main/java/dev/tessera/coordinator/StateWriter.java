@@ -109,6 +109,11 @@ final class StateWriter {
         .whenCompleteAsync((_, _) -> {}, scheduler);
   }
 
+  /** Appends an entry that changes nothing. */
+  void appendEmptyEntry() {
+    var _ = proposeDelta(machine.getState().toEmptyDelta(), List.of());
+  }
+
   /** Returns the time since the last change of {@code state}, if the clocks were correct. */
   long getAgeMillis(ClusterState state) {
     return wallClock.millis() - ResumedVersions.getWallClockMillis(state.version());

@@ -44,7 +44,7 @@ final class WireVersionCommands {
   }
 
   /** Starts a new cluster at the newest version that all of its nodes support. */
-  static StateChange selectInitialVersion(ClusterView view) {
+  static StateChange.RaiseWireVersion selectInitialVersion(ClusterView view) {
     int commonVersion =
         view.getNodes().stream().mapToInt(node -> node.info().maxWireVersion()).min().orElseThrow();
     return new StateChange.RaiseWireVersion(Math.max(commonVersion, view.getMap().wireVersion()));

@@ -12,6 +12,7 @@ import dev.tessera.coordinator.ForeignLogs;
 import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.disk.store.StoreOptions;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
+import dev.tessera.protocol.cluster.ErasureState;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.raft.jraft.RaftSettings;
 import java.io.IOException;
@@ -59,6 +60,14 @@ public final class CoordinatorNode extends NodeCommand {
       description = "Storage nodes that must run before a new cluster forms.")
   int expectedStorageCount = CoordinatorSettings.DEFAULTS.expectedStorageCount();
 
+  @Option(
+      names = "--erasure-deadline",
+      paramLabel = "DURATION",
+      converter = Converters.Period.class,
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description = "Time within which removed objects are erased from all disks. Default: 30d.")
+  Duration erasureDeadline = Duration.ofMillis(ErasureState.INITIAL.deadlineMillis());
+
   CoordinatorNode() {
     super(NodeInfo.Role.COORDINATOR, 7100);
   }
@@ -66,6 +75,12 @@ public final class CoordinatorNode extends NodeCommand {
   @Override
   void validateSettings(CommandSpec commandSpec, Node.Description description) {
     Settings.requireValue(commandSpec, "data-dir", dataDirectory);
+    if (erasureDeadline.toMillis() < ErasureState.MIN_DEADLINE_MILLIS
+        || erasureDeadline.toMillis() > ErasureState.MAX_DEADLINE_MILLIS) {
+      throw new ParameterException(
+          commandSpec.commandLine(),
+          "erasure-deadline must be from 6h to 3650d. The rows that keep an SDK's retry from applying twice name their keys, and cannot expire earlier.");
+    }
     if (!description.coordinatorAddresses().contains(description.advertisedAddress())) {
       throw new ParameterException(
           commandSpec.commandLine(),
@@ -84,7 +99,8 @@ public final class CoordinatorNode extends NodeCommand {
   @Override
   void startRole(Node node) throws IOException {
     CoordinatorSettings settings =
-        new CoordinatorSettings(groupCount, replaceAfter.toMillis(), expectedStorageCount);
+        new CoordinatorSettings(
+            groupCount, replaceAfter.toMillis(), expectedStorageCount, erasureDeadline.toMillis());
     Node.Disk disk =
         node.openDisk(
             requireNonNull(dataDirectory),
@@ -105,6 +121,7 @@ public final class CoordinatorNode extends NodeCommand {
     EmptyVoterReplacement.start(context, disk.raftHost(), node.getServer());
     CoordinatorClient coordinator = node.createCoordinatorClient(loop, disk.self());
     ReplicaComparisons.connectHost(disk.raftHost(), coordinator);
+    coordinator.reportErasure(new ErasureReporter(disk)::getReport);
     coordinator.start();
     node.getLifecycle().addShutdownStep(disk::handOverGroups);
     node.getLifecycle().setReadiness(coordinator::isKeySetCurrent);

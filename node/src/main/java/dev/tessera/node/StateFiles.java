@@ -17,7 +17,10 @@ import org.slf4j.LoggerFactory;
 
 /** A storage node's two copies of the coordinators' state, and its {@link CommitMark}. */
 record StateFiles(
-    LostHistoryRecorder published, RecordFile<StateDelta> recovery, RecordFile<CommitMark> mark) {
+    LostHistoryRecorder published,
+    RecordFile<StateDelta> recovery,
+    RecordFile<CommitMark> mark,
+    StateCopyEraser eraser) {
   private static final Logger LOG = LoggerFactory.getLogger(StateFiles.class);
 
   /**
@@ -37,12 +40,13 @@ record StateFiles(
     } else if (isCorrupt(recovery, StateDelta.class)) {
       setFilesAside(List.of(published, recovery));
     }
+    StateCopyEraser eraser = new StateCopyEraser(published, recovery);
     return new StateFiles(
         new LostHistoryRecorder(
-            new RecordFile<>(published, StateDelta.class),
-            new RecordFile<>(directory.resolve("cluster-state-lost"), LostHistory.class)),
+            eraser, new RecordFile<>(directory.resolve("cluster-state-lost"), LostHistory.class)),
         new RecordFile<>(recovery, StateDelta.class),
-        new RecordFile<>(mark, CommitMark.class));
+        new RecordFile<>(mark, CommitMark.class),
+        eraser);
   }
 
   private static boolean isCorrupt(Path file, Class<?> type) {

@@ -16,6 +16,7 @@ import dev.tessera.metadata.PeerCatchUp;
 import dev.tessera.metadata.RestartService;
 import dev.tessera.metadata.ScanExecutor;
 import dev.tessera.metadata.leader.term.NodeContext;
+import dev.tessera.metadata.leader.term.WebhookClient;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.cache.ObjectRowCache;
 import dev.tessera.metadata.state.query.ReadLimits;
@@ -138,6 +139,9 @@ public final class StorageNode extends NodeCommand {
     node.followWireVersion(coordinator.getMap());
     coordinator.setStartedWithGroups(!disk.raftHost().listGroups().isEmpty());
 
+    ErasureReporter erasure = new ErasureReporter(disk);
+    erasure.addPart(stateFiles.eraser()::getReport);
+    coordinator.reportErasure(erasure::getReport);
     TaskService tasks = new TaskService(disk.raftHost());
     tasks.start(node.getServer());
     CompletableFuture<LocalBlobs> localBlobs = new CompletableFuture<>();
@@ -147,8 +151,10 @@ public final class StorageNode extends NodeCommand {
             ? () -> true
             : startMetadata(node, disk, coordinator, rowCacheBytes, localBlobs, tasks);
     if (onlyService != Service.METADATA) {
-      localBlobs.complete(
-          startBlobs(node, disk, diskSettings, coordinator, controlLoop, serviceCacheBytes, tasks));
+      BlobService blobs =
+          startBlobs(node, disk, diskSettings, coordinator, controlLoop, serviceCacheBytes, tasks);
+      erasure.addPart(blobs::getErasureReport);
+      localBlobs.complete(blobs.getLocalBlobs());
     }
     coordinator.start();
     node.getLifecycle().setReadiness(() -> coordinator.isFormed() && isCurrent.getAsBoolean());
@@ -174,7 +180,7 @@ public final class StorageNode extends NodeCommand {
     }
   }
 
-  private LocalBlobs startBlobs(
+  private BlobService startBlobs(
       Node node,
       Node.Disk disk,
       DiskSettings diskSettings,
@@ -204,7 +210,7 @@ public final class StorageNode extends NodeCommand {
       // No metadata log measures this disk.
       coordinator.reportSlowDisk(blobs::isDiskSlow);
     }
-    return blobs.getLocalBlobs();
+    return blobs;
   }
 
   /** Returns the condition that the replicas have caught up. */
@@ -248,7 +254,9 @@ public final class StorageNode extends NodeCommand {
                 loop.random(),
                 node.getMeters(),
                 stolenTime::getPercent,
-                bodyStore));
+                bodyStore,
+                WebhookClient.NONE,
+                coordinator.createBucketRegistry(loop.scheduler())::listBuckets));
     localBlobs.thenAccept(metadata::setLocalBlobs);
     metadata.start(node.getServer());
     tasks.setMetadata(metadata);

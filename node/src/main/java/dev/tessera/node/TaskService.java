@@ -54,6 +54,7 @@ final class TaskService {
                     "",
                     new Backlog(byteCount, Backlog.BYTES),
                     0)));
+    tasks.addAll(ErasureReporter.describeTasks(raftHost));
     MetadataService currentMetadata = metadata;
     return (currentMetadata == null
             ? completedFuture(List.<TaskStatus>of())

@@ -15,6 +15,7 @@ import dev.tessera.raft.RaftReplica;
 import dev.tessera.raft.StateMachine;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
 import java.lang.foreign.Arena;
 import java.time.Instant;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** A storage node: metadata replicas, the fallback witness, and a recorder of blob deletions. */
@@ -88,7 +90,11 @@ final class StorageNode extends WitnessNode implements RaftHost {
                 cluster.getMetrics(),
                 () -> stolenCpuPercent,
                 cluster.hasBlobs() ? createBodyStore() : BodyStore.NONE,
-                cluster.getWebhooks()));
+                cluster.getWebhooks(),
+                // No simulated bucket is deleted for good.
+                () ->
+                    CompletableFuture.failedFuture(
+                        new RpcException(RpcException.Code.UNAVAILABLE, "No coordinator"))));
     service.setLocalBlobs(new SimulatedBlobs(process, cluster.getBlobDisks()));
     service.start(process);
     process.register(BlobRpc.DELETE_BLOBS, _ -> completedFuture(Empty.INSTANCE));

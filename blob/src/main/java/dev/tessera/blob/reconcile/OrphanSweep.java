@@ -27,6 +27,7 @@ final class OrphanSweep {
   private final ReferenceSource source;
   private final Resolver resolver;
   private long referenceCount;
+  private boolean hasUndecidedBlobs;
 
   OrphanSweep(BlobIndex index, ReferenceSource source, Resolver resolver) {
     this.index = index;
@@ -36,6 +37,10 @@ final class OrphanSweep {
 
   long getReferenceCount() {
     return referenceCount;
+  }
+
+  boolean hasUndecidedBlobs() {
+    return hasUndecidedBlobs;
   }
 
   /** A recovery loses references and queued deletions of any generation. */
@@ -115,9 +120,9 @@ final class OrphanSweep {
 
   /** Empties {@code blobs}. The watermark stays below each one that remains undecided. */
   private void resolveBlobs(List<BlobRef> blobs) throws InterruptedException {
-    resolver
-        .resolveBlobs(source, blobs)
-        .forEach(blob -> index.lowerSweptGeneration(blob.volumeId(), blob.generation()));
+    List<BlobRef> undecided = resolver.resolveBlobs(source, blobs);
+    undecided.forEach(blob -> index.lowerSweptGeneration(blob.volumeId(), blob.generation()));
+    hasUndecidedBlobs |= !undecided.isEmpty();
     blobs.clear();
   }
 }

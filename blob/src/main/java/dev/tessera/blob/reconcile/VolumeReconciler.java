@@ -24,6 +24,7 @@ import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.ReferenceRpc;
 import dev.tessera.rpc.NodeRef;
+import dev.tessera.rpc.RpcException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,6 +84,8 @@ public final class VolumeReconciler {
 
   /** {@link CorruptRecords#getLossCount} before the last complete check of the lost records. */
   private long checkedLossCount = NO_LOSS_COUNT;
+
+  private volatile long sweptAuditMillis;
 
   public VolumeReconciler(
       Peers peers,
@@ -280,6 +284,8 @@ public final class VolumeReconciler {
             ? null
             : ReferenceIndex.openIfComplete(new GroupReplicas(peers, BlockedSnapshots.NONE));
     if (source == null) {
+      sweptAuditMillis =
+          volumes.isEmpty() ? map.getErasure().auditedBeforeMillis() : sweptAuditMillis;
       return;
     }
     OrphanSweep.resetWatermarksAfterRecovery(index, map.computeRecoveryHash());
@@ -289,6 +295,9 @@ public final class VolumeReconciler {
           volumes.stream().map(Volume::id).sorted().toList(), source.getFencedGeneration());
     } finally {
       referenceCounter.increment((double) sweep.getReferenceCount());
+    }
+    if (!sweep.hasUndecidedBlobs()) {
+      sweptAuditMillis = map.getErasure().auditedBeforeMillis();
     }
     purgeTombstones(source.getFencedGeneration());
     roundCounter.increment();
@@ -318,6 +327,36 @@ public final class VolumeReconciler {
         key.generation() < fencedGeneration
             && !keptIds.contains(key.volumeId())
             && !danglingReferences.containsBatch(key));
+  }
+
+  /**
+   * Returns {@link ErasureState#auditedBeforeMillis} as of the start of the last complete sweep.
+   */
+  long getSweptAuditMillis() {
+    return sweptAuditMillis;
+  }
+
+  /**
+   * Deletes the garbage in the first chunk of {@code spans}, and returns that. Returns null while a
+   * group accepts references below {@code endGeneration}. Thread-safe.
+   */
+  @Nullable IndexChunk deleteFencedGarbage(List<BlobSpan> spans, int endGeneration)
+      throws InterruptedException {
+    ReferenceIndex source =
+        ReferenceIndex.openIfComplete(new GroupReplicas(peers, BlockedSnapshots.NONE));
+    if (source == null || source.getFencedGeneration() < endGeneration) {
+      return null;
+    }
+    IndexChunk chunk = IndexChunk.read(index, spans, source.getMaxBlobCount());
+    source.visitVerifiedReferences(
+        chunk.spans(), page -> page.forEach(found -> chunk.storedBlobs().remove(found.blob())));
+    List<BlobRef> undecided = resolveOrRetry(source, resolveOrRetry(source, chunk.storedBlobs()));
+    if (!undecided.isEmpty()) {
+      throw new RpcException(
+          RpcException.Code.UNAVAILABLE,
+          "The replicas of a group disagree about blob=" + undecided.getFirst());
+    }
+    return chunk;
   }
 
   /** See {@link VolumeSweeper}. Thread-safe. */

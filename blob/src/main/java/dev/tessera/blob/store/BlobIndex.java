@@ -156,6 +156,10 @@ public final class BlobIndex implements AutoCloseable {
         });
   }
 
+  byte @Nullable [] readValue(byte[] key) {
+    return database.get(key);
+  }
+
   public int getProperty(Property property) {
     return properties.getOrDefault(property, 0);
   }
@@ -328,6 +332,12 @@ public final class BlobIndex implements AutoCloseable {
         update.segments.put(segmentId, segment.withNeedsVerification(false));
       }
     });
+  }
+
+  /** Sets {@link SegmentState#erasedLiveBytes} of a segment that exists. */
+  void markErased(int segmentId, int liveBytes) {
+    applyUpdate(update ->
+        update.segments.put(segmentId, getSegment(segmentId).withErasedLiveBytes(liveBytes)));
   }
 
   /** Queues a commit. The commits of one segment must arrive in order. */

@@ -68,6 +68,7 @@ public final class BlobLog implements AutoCloseable {
   private enum Kind {
     APPEND,
     SEAL,
+    SEAL_ALL,
     STOP
   }
 
@@ -171,6 +172,10 @@ public final class BlobLog implements AutoCloseable {
     }
   }
 
+  void sealAllSegments() {
+    submitRequest(Kind.SEAL_ALL, 0, List.of(), 0).join();
+  }
+
   private CompletableFuture<Boolean> submitRequest(
       Kind kind, int targetId, List<Entry> entries, int length) {
     Request request = new Request(kind, targetId, entries, length, new CompletableFuture<>());
@@ -202,7 +207,7 @@ public final class BlobLog implements AutoCloseable {
             stalls.recordEnd(startNanos, System.nanoTime());
           }
           case SEAL -> segments.sealSegment(first.targetId());
-          case STOP -> segments.sealAllSegments();
+          case SEAL_ALL, STOP -> segments.sealAllSegments();
         }
         for (Request request : group) {
           queuedBytes.addAndGet(-request.length());

@@ -62,6 +62,7 @@ public final class BlobStore implements AutoCloseable {
       throws IOException {
     this.files = files;
     this.segmentBytes = segmentBytes;
+    repeatPendingPatch();
     channels = new ReadChannels(files);
     index = new BlobIndex(indexDirectory);
     corruptRecords = new CorruptRecords(index, metrics);
@@ -80,6 +81,18 @@ public final class BlobStore implements AutoCloseable {
     smallLog = new BlobLog(Purpose.SMALL, this, metrics);
     largeLog = new BlobLog(Purpose.LARGE, this, metrics);
     copyLog = new BlobLog(Purpose.COPY, this, metrics);
+  }
+
+  /** Without room for it, the {@link SegmentEraser} repeats it later. */
+  private void repeatPendingPatch() throws IOException {
+    try {
+      SegmentPatch.repeatPending(files);
+    } catch (IOException failure) {
+      if (!ResourceExhaustion.isCauseOf(failure)) {
+        throw failure;
+      }
+      LOG.warn("Cannot complete the patch of a segment: {}", failure.toString());
+    }
   }
 
   /** Sets the source of the cluster's wire version, which decides the format of new segments. */
@@ -143,6 +156,11 @@ public final class BlobStore implements AutoCloseable {
 
   boolean hasLostOpenSegment() {
     return lostOpenSegment;
+  }
+
+  /** Returns the directory of the node's ID on this disk. */
+  public Path getNodeDirectory() {
+    return files.getPatchPath().resolve("../../..").normalize();
   }
 
   SegmentFiles getFiles() {
@@ -255,6 +273,12 @@ public final class BlobStore implements AutoCloseable {
   /** Makes sure that nothing more is appended to a segment, and that all of it is indexed. */
   void sealSegment(int segmentId) {
     List.of(smallLog, largeLog, copyLog).forEach(log -> log.sealSegment(segmentId));
+    index.indexQueuedCommits();
+  }
+
+  /** Seals the open segments, including any that a log is creating now. */
+  void sealAllSegments() {
+    List.of(smallLog, largeLog, copyLog).forEach(BlobLog::sealAllSegments);
     index.indexQueuedCommits();
   }
 

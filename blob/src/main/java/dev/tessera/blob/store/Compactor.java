@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 
 /**
@@ -53,6 +54,10 @@ public final class Compactor {
   private final SegmentRewriter rewriter;
   private final RewriteSchedule schedule;
   private final Counter reclaimedCounter;
+
+  /** Held during each round, and by the {@link SegmentEraser} for each segment. */
+  final ReentrantLock lock = new ReentrantLock(true);
+
   private final Map<Integer, Observation> observations = new HashMap<>();
 
   /** A segment's state, and since when it has had it. */
@@ -90,6 +95,15 @@ public final class Compactor {
    * to call again at once.
    */
   public boolean compactSegments() throws IOException, InterruptedException {
+    lock.lockInterruptibly();
+    try {
+      return runRound();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean runRound() throws IOException, InterruptedException {
     index.indexQueuedCommits();
     store.getSpace().refreshUsableBytes();
     long startMillis = clockMillis.getAsLong();
@@ -151,7 +165,7 @@ public final class Compactor {
   }
 
   /** Returns whether the segment is gone. A copy that {@code canWait} yields to clients. */
-  private boolean compactSegment(SegmentState segment, boolean canWait)
+  boolean compactSegment(SegmentState segment, boolean canWait)
       throws IOException, InterruptedException {
     long startMillis = clockMillis.getAsLong();
     if (!rewriter.copyLiveRecords(segment.id())) {

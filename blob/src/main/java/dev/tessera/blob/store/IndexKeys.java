@@ -22,6 +22,9 @@ final class IndexKeys {
   /** Batch key, for each row with a deleted blob whose space is not reclaimed yet. */
   static final byte DEFERRED = 'D';
 
+  /** The only row of its table: the {@link ErasureProgress}. Needs wire version 4. */
+  static final byte ERASURE = 'E';
+
   /** The first batch key of a bucket to its {@link Digest}. */
   static final byte DIGEST = 'G';
 

@@ -62,7 +62,8 @@ final class IndexUpdate {
               commit.sealed(),
               commit.footerLength(),
               commit.volumeId(),
-              getSegment(id).needsVerification()));
+              getSegment(id).needsVerification(),
+              /* erasedLiveBytes= */ 0));
       records.addAll(commit.records());
     }
     // In key order, consecutive lookups and insertions share their paths through the database.

@@ -100,6 +100,16 @@ public class SegmentFiles {
     return renameAndOpen(getPath(formerSegmentId, SPARE_SUFFIX), getPath(segmentId));
   }
 
+  /** Opens a sealed segment for a {@link SegmentPatch}. */
+  FileChannel openForPatch(int segmentId) throws IOException {
+    return openDirect(getPath(segmentId), StandardOpenOption.WRITE);
+  }
+
+  /** Returns the file that holds the {@link SegmentPatch} in progress. */
+  Path getPatchPath() {
+    return directory.resolve("patch");
+  }
+
   /** Writes the bytes of {@code data}, which are aligned in memory and in the file. */
   protected void writeBlocks(FileChannel segment, ByteBuffer data, int offset) throws IOException {
     DurableFiles.writeFully(segment, data, offset);

@@ -81,6 +81,10 @@ record SegmentFooter(int length, int volumeId, List<LocatedBlob> records) {
       recordsEnd = records.getLast().location().getEndOffset();
     }
 
+    int computeLength() {
+      return SegmentFormat.alignUp(runs.readableBytes() + TRAILER_LENGTH);
+    }
+
     boolean isFull() {
       return runs.readableBytes() >= FULL_RUNS_BYTES;
     }

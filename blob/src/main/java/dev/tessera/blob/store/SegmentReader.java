@@ -122,8 +122,7 @@ final class SegmentReader {
   }
 
   /** Returns whether the segment had enough bytes from {@code offset} to fill {@code output}. */
-  private boolean copyBytes(int segmentId, long offset, ByteBuffer output)
-      throws InterruptedException {
+  boolean copyBytes(int segmentId, long offset, ByteBuffer output) throws InterruptedException {
     int skippedLength = (int) (offset % SegmentFormat.ALIGNMENT);
     int end = skippedLength + output.remaining();
     readBlocks(segmentId, (int) (offset - skippedLength), SegmentFormat.alignUp(end));

@@ -9,6 +9,8 @@ package dev.tessera.blob.store;
  * @param footerLength the length of the {@link SegmentFooter}, or 0 without one
  * @param volumeId the volume of all its records, or {@link #SHARED}
  * @param needsVerification whether its records were indexed from the footer and not read since
+ * @param erasedLiveBytes the {@code liveBytes} at which the file had no bytes of other records, or
+ *     0; needs wire version 4
  */
 public record SegmentState(
     int id,
@@ -17,21 +19,33 @@ public record SegmentState(
     boolean sealed,
     int footerLength,
     int volumeId,
-    boolean needsVerification) {
+    boolean needsVerification,
+    int erasedLiveBytes) {
   /** The {@code volumeId} of a segment that may hold records of any volume. */
   static final int SHARED = 0;
 
   static SegmentState createEmpty(int id) {
-    return new SegmentState(id, 0, 0, false, 0, SHARED, false);
+    return new SegmentState(id, 0, 0, false, 0, SHARED, false, 0);
   }
 
   SegmentState withLiveBytes(int byteCount) {
     return new SegmentState(
-        id, length, byteCount, sealed, footerLength, volumeId, needsVerification);
+        id, length, byteCount, sealed, footerLength, volumeId, needsVerification, erasedLiveBytes);
   }
 
   SegmentState withNeedsVerification(boolean isNeeded) {
-    return new SegmentState(id, length, liveBytes, sealed, footerLength, volumeId, isNeeded);
+    return new SegmentState(
+        id, length, liveBytes, sealed, footerLength, volumeId, isNeeded, erasedLiveBytes);
+  }
+
+  SegmentState withErasedLiveBytes(int byteCount) {
+    return new SegmentState(
+        id, length, liveBytes, sealed, footerLength, volumeId, needsVerification, byteCount);
+  }
+
+  /** A sealed segment only loses live records, so equal counts mean equal records. */
+  boolean isErased() {
+    return sealed && liveBytes > 0 && liveBytes == erasedLiveBytes;
   }
 
   /** Returns the bytes that a copy of the live records would not need. */

@@ -85,6 +85,11 @@ final class SpareFiles {
     return false;
   }
 
+  /** Deletes all files. */
+  void deleteAllFiles() throws IOException {
+    while (deleteUnneededFile(Long.MAX_VALUE)) {}
+  }
+
   private long computeMaxFileCount() {
     return Math.min(
         MAX_FILE_COUNT, (long) (space.getFreeBytes() * MAX_FREE_SPACE_FRACTION) / segmentBytes);

@@ -6,6 +6,7 @@ import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
+import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.WireVersions;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -16,8 +17,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -26,9 +29,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Writes, deletes, compacts, upgrades and fills the disk, and takes images of a power loss before
- * random file operations. In an image, each sector and each file length that was not synchronized
- * is old or new, and the index is that of its last sync, a later one, or lost. {@code
+ * Writes, deletes, compacts, erases, upgrades and fills the disk, and takes images of a power loss
+ * before random file operations. In an image, each sector and each file length that was not
+ * synchronized is old or new, and the index is that of its last sync, a later one, or lost. {@code
  * -Dcrash.seedCount} sets the number of seeds.
  */
 class SegmentCrashTest {
@@ -53,6 +56,7 @@ class SegmentCrashTest {
     private final Map<Integer, byte[]> syncedContents = new HashMap<>();
     private final Map<Integer, byte[]> syncedSpares = new HashMap<>();
     private final Map<FileChannel, Integer> spareIds = new HashMap<>();
+    private final Set<FileChannel> patchedFiles = new HashSet<>();
     private Path syncedIndex = directory.resolve("no-index");
     private int remainingWriteCount = Integer.MAX_VALUE;
     private volatile boolean isFull;
@@ -87,6 +91,15 @@ class SegmentCrashTest {
     }
 
     @Override
+    synchronized FileChannel openForPatch(int segmentId) throws IOException {
+      prepareRemoval();
+      FileChannel file = super.openForPatch(segmentId);
+      segmentIds.put(file, segmentId);
+      patchedFiles.add(file);
+      return file;
+    }
+
+    @Override
     synchronized FileChannel createSpare(int segmentId) throws IOException {
       prepareRemoval();
       syncedSpares.put(segmentId, syncedContents.get(segmentId));
@@ -113,8 +126,10 @@ class SegmentCrashTest {
     @Override
     protected synchronized void writeBlocks(FileChannel file, ByteBuffer data, int offset)
         throws IOException {
-      // A spare file's first block is allocated already.
-      if (!spareIds.containsKey(file) && remainingWriteCount-- <= 0) {
+      // A spare file's first block is allocated already, and so are the blocks of a patch.
+      if (!spareIds.containsKey(file)
+          && !patchedFiles.contains(file)
+          && remainingWriteCount-- <= 0) {
         isFull = true;
         int blockCount = random.nextInt(data.remaining() / SegmentFormat.ALIGNMENT);
         super.writeBlocks(file, data.slice(0, blockCount * SegmentFormat.ALIGNMENT), offset);
@@ -149,6 +164,9 @@ class SegmentCrashTest {
       for (int segmentId : listSegmentIds()) {
         byte[] written = Files.readAllBytes(getPath(segmentId));
         Files.write(copy.getPath(segmentId), mixSectors(syncedContents.get(segmentId), written));
+      }
+      if (Files.exists(getPatchPath())) {
+        Files.copy(getPatchPath(), copy.getPatchPath());
       }
       Path index =
           List.of(directory.resolve("no-index"), syncedIndex, directory.resolve("index"))
@@ -202,7 +220,7 @@ class SegmentCrashTest {
         if (step % 10 == 0) {
           files.fillAfterWrites(random.nextInt(3) == 0 ? random.nextInt(20) : Integer.MAX_VALUE);
         }
-        runStep(store, compactor, random);
+        runStep(store, compactor, step, random);
       }
       assertReadable(store, liveBlobs);
     }
@@ -212,8 +230,11 @@ class SegmentCrashTest {
     }
   }
 
-  private void runStep(BlobStore store, Compactor compactor, SplittableRandom random)
+  private void runStep(BlobStore store, Compactor compactor, int step, SplittableRandom random)
       throws Exception {
+    if (step % 7 == 0 && !liveBlobs.isEmpty() && store.usesVolumeSegments()) {
+      eraseBlob(store, compactor, liveBlobs.remove(step % liveBlobs.size()));
+    }
     switch (random.nextInt(6)) {
       case 0 -> {
         List<BlobRef> deleted = liveBlobs.stream().filter(_ -> random.nextInt(4) == 0).toList();
@@ -237,6 +258,17 @@ class SegmentCrashTest {
           entries.forEach(entry -> liveBlobs.add(entry.blob()));
         }
       }
+    }
+  }
+
+  private static void eraseBlob(BlobStore store, Compactor compactor, BlobRef blob)
+      throws Exception {
+    store.getIndex().deleteBlobs(List.of(blob), _ -> false);
+    try {
+      new SegmentEraser(store, compactor, Long.MAX_VALUE, new SimpleMeterRegistry())
+          .eraseSegments();
+    } catch (RpcException failure) {
+      assertThat(failure).hasMessageContaining("disk is full");
     }
   }
 

@@ -9,6 +9,7 @@ import dev.tessera.command.Json;
 import dev.tessera.command.Sizes;
 import dev.tessera.command.Table;
 import dev.tessera.protocol.cluster.ClusterStatus;
+import dev.tessera.protocol.cluster.ErasureStatus;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.RpcException;
@@ -52,7 +53,8 @@ public final class StatusCommand implements Callable<Integer> {
       int degradedGroupCount,
       ClusterStatus.VolumeSummary volumes,
       List<ClusterStatus.NodeStatus> nodes,
-      List<LostObject> lostObjects) {}
+      List<LostObject> lostObjects,
+      @Nullable ErasureStatus erasure) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -70,7 +72,8 @@ public final class StatusCommand implements Callable<Integer> {
                   status.degradedGroupCount(),
                   status.volumes(),
                   status.nodes(),
-                  lostObjects)));
+                  lostObjects,
+                  status.erasure())));
     } else {
       printSummary(status, diagnosis, output);
       printNodes(status, output);
@@ -170,6 +173,7 @@ public final class StatusCommand implements Callable<Integer> {
                     + " volumes are moving, "
                     + Sizes.format(volumes.bytesToCopy())
                     + " left to copy"));
+    output.println("Erasure:     " + ErasureSummary.describeStatus(status.erasure()));
     output.println();
   }
 

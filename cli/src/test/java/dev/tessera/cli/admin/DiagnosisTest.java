@@ -118,7 +118,8 @@ class DiagnosisTest {
             stalledGroupIds,
             clockSkews,
             null,
-            impairedNodes));
+            impairedNodes,
+            null));
   }
 
   static Diagnosis diagnoseImpairments(ImpairedNode... impairedNodes) {

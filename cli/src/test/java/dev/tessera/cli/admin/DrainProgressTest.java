@@ -102,7 +102,8 @@ class DrainProgressTest {
         List.of(),
         List.of(),
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   private static NodeInfo createInfo(int nodeId, boolean draining) {

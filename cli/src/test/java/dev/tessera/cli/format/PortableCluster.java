@@ -50,6 +50,8 @@ final class PortableCluster implements AutoCloseable {
   private final Path directory;
   private final String subnet;
   private boolean isStoppedUpgrade;
+  private String javaOptions = "";
+  private List<String> coordinatorOptions = List.of();
   private final Map<String, Process> processes = new LinkedHashMap<>();
 
   /** Prepares a cluster that keeps all its files in {@code directory}, and starts nothing. */
@@ -70,7 +72,7 @@ final class PortableCluster implements AutoCloseable {
     return directory.resolve("data");
   }
 
-  /** Starts all nodes, and waits until they are ready. */
+  /** Starts the nodes that do not run, and waits until all are ready. */
   void startNodes(String... storageOptions) throws IOException {
     launchNodes(storageOptions);
     waitUntilReady();
@@ -79,6 +81,57 @@ final class PortableCluster implements AutoCloseable {
   /** Sets whether later starts have the option {@code stopped-upgrade}. */
   void setStoppedUpgrade(boolean isStoppedUpgrade) {
     this.isStoppedUpgrade = isStoppedUpgrade;
+  }
+
+  /** Sets options for later starts. */
+  void setOptions(String newJavaOptions, String... newCoordinatorOptions) {
+    javaOptions = newJavaOptions;
+    coordinatorOptions = List.of(newCoordinatorOptions);
+  }
+
+  /** Extracts a release's data directories. */
+  void extractArchive(Path archive) {
+    Launcher.runProcess(
+            new ProcessBuilder(
+                "tar",
+                "-xzf",
+                archive.toString(),
+                "--no-same-owner",
+                "-C",
+                getDataDirectory().toString()))
+        .requireSuccess();
+  }
+
+  void killNode(String name) {
+    processes.remove(name).destroyForcibly().onExit().join();
+  }
+
+  /** Runs {@code tessera status}, whatever the cluster's health, and returns its output. */
+  String readStatus(String... options) {
+    return Launcher.runProcess(
+            createCommand(Stream.concat(Stream.of("status"), Stream.of(options)).toList()))
+        .output();
+  }
+
+  /** Runs a command that is an S3 client. */
+  void runClientCommand(String... arguments) {
+    AccessKey key = Json.MAPPER.readValue(getKeyFile(), AccessKey.class);
+    ProcessBuilder command = createCommand(List.of(arguments));
+    command
+        .environment()
+        .putAll(
+            Map.of(
+                "AWS_ENDPOINT_URL",
+                formatEndpoint(),
+                "AWS_ACCESS_KEY_ID",
+                key.id(),
+                "AWS_SECRET_ACCESS_KEY",
+                key.secret()));
+    Launcher.runProcess(command).requireSuccess();
+  }
+
+  private String formatEndpoint() {
+    return "http://" + getIpAddress(GATEWAY_NAME) + ":" + S3_PORT;
   }
 
   /** Runs a storage node until it exits by itself. */
@@ -93,6 +146,9 @@ final class PortableCluster implements AutoCloseable {
 
   private void launchNodes(String... storageOptions) throws IOException {
     for (String name : NODE_NAMES) {
+      if (processes.containsKey(name) && processes.get(name).isAlive()) {
+        continue;
+      }
       processes.put(
           name,
           createCommand(listNodeArguments(name, storageOptions))
@@ -127,7 +183,8 @@ final class PortableCluster implements AutoCloseable {
                 "--metrics-listen=" + getIpAddress(name) + ":" + METRICS_PORT));
     arguments.addAll(
         switch (role) {
-          case "coordinator" -> List.of(dataDirectory);
+          case "coordinator" ->
+              Stream.concat(Stream.of(dataDirectory), coordinatorOptions.stream()).toList();
           case "storage" ->
               Stream.concat(Stream.of(dataDirectory), Stream.of(storageOptions)).toList();
           case "gateway" -> List.of("--s3-listen=" + getIpAddress(name) + ":" + S3_PORT);
@@ -141,7 +198,9 @@ final class PortableCluster implements AutoCloseable {
     Map<String, String> environment = builder.environment();
     environment.put(
         "TESSERA_JAVA_OPTS",
-        "-Xmx320m -XX:ActiveProcessorCount=2 -Djdk.net.hosts.file=" + directory.resolve("hosts"));
+        javaOptions
+            + " -Xmx320m -XX:ActiveProcessorCount=2 -Djdk.net.hosts.file="
+            + directory.resolve("hosts"));
     environment.put("TESSERA_CREDENTIALS", directory.resolve("credentials.pem").toString());
     environment.put(
         "TESSERA_COORDINATORS",
@@ -162,7 +221,7 @@ final class PortableCluster implements AutoCloseable {
   S3Client createClient() {
     AccessKey key = Json.MAPPER.readValue(getKeyFile(), AccessKey.class);
     return S3Client.builder()
-        .endpointOverride(URI.create("http://" + getIpAddress(GATEWAY_NAME) + ":" + S3_PORT))
+        .endpointOverride(URI.create(formatEndpoint()))
         .region(Region.US_EAST_1)
         .credentialsProvider(
             StaticCredentialsProvider.create(AwsBasicCredentials.create(key.id(), key.secret())))
@@ -177,7 +236,7 @@ final class PortableCluster implements AutoCloseable {
 
   /** Fails with the log of the first node that has exited, if any has. */
   void assertNodesRun() throws IOException {
-    for (String name : NODE_NAMES) {
+    for (String name : processes.keySet()) {
       assertThat(processes.get(name).isAlive())
           .as("%s runs; its log:%n%s", name, Files.readString(getLogFile(name)))
           .isTrue();

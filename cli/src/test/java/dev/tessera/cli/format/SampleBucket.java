@@ -159,7 +159,7 @@ record SampleBucket(S3Client client, String name) {
   }
 
   /** Returns bytes that differ between objects, and repeat so that the archive stays small. */
-  private byte[] createContent(String key, int length) {
+  byte[] createContent(String key, int length) {
     byte[] period = new byte[CONTENT_PERIOD_BYTES];
     new Random((name + key).hashCode()).nextBytes(period);
     byte[] content = new byte[length];

@@ -30,15 +30,7 @@ class StoredFormatIT {
   @MethodSource("listArchives")
   void readsAndExtendsArchivedData(Path archive, @TempDir Path directory) throws IOException {
     try (PortableCluster cluster = new PortableCluster(directory)) {
-      Launcher.runProcess(
-              new ProcessBuilder(
-                  "tar",
-                  "-xzf",
-                  archive.toString(),
-                  "--no-same-owner",
-                  "-C",
-                  cluster.getDataDirectory().toString()))
-          .requireSuccess();
+      cluster.extractArchive(archive);
       if (WIRE_VERSION_2_ARCHIVES.contains(archive.getFileName().toString())) {
         Launcher.Result refusal = cluster.runStorageNode();
         assertThat(refusal.exitStatus()).isEqualTo(2);

@@ -14,6 +14,7 @@ import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.CoordinatorRpc.CommandResult;
 import dev.tessera.protocol.cluster.CoordinatorRpc.Heartbeat;
 import dev.tessera.protocol.cluster.DeletedKey;
+import dev.tessera.protocol.cluster.ErasureReport;
 import dev.tessera.protocol.cluster.LostHistory;
 import dev.tessera.protocol.cluster.MachineSpeed;
 import dev.tessera.protocol.cluster.NodeInfo;
@@ -80,6 +81,7 @@ public final class CoordinatorClient {
   private Supplier<@Nullable LostHistory> lostHistoryReports = () -> null;
   private Supplier<NodeReport.@Nullable MetadataDisk> metadataDiskReports = () -> null;
   private @Nullable Supplier<MachineSpeed> speedSamples;
+  private Supplier<? extends @Nullable ErasureReport> erasureReports = () -> null;
   private BooleanSupplier isDiskSlow = () -> false;
   private BooleanSupplier hasDivergedReplica = () -> false;
   private volatile BooleanSupplier canServe = () -> true;
@@ -161,6 +163,11 @@ public final class CoordinatorClient {
   /** Sets the source of {@link NodeReport#metadataDisk}, which runs on the client's scheduler. */
   public void reportMetadataDisk(Supplier<NodeReport.@Nullable MetadataDisk> reports) {
     metadataDiskReports = reports;
+  }
+
+  /** Sets the source of {@link NodeReport#erasure}, which runs on the client's scheduler. */
+  public void reportErasure(Supplier<ErasureReport> reports) {
+    erasureReports = reports;
   }
 
   public void reportSlowDisk(BooleanSupplier isSlow) {
@@ -362,7 +369,8 @@ public final class CoordinatorClient {
                 lostGroupIds.get(),
                 metadataDiskReports.get(),
                 lostHistoryReports.get(),
-                sampleSpeed()),
+                sampleSpeed(),
+                getMap().erasure() == null ? null : erasureReports.get()),
             wallClock.millis(),
             startedWithGroups);
     Futures.onComplete(

@@ -69,7 +69,8 @@ public final class StatusBuilder {
         stalledGroupIds,
         clockSkews,
         waitReason,
-        new ImpairedNodes(view).findNodes());
+        new ImpairedNodes(view).findNodes(),
+        /* erasure= */ null);
   }
 
   private static long countConfirming(ClusterView view, int groupId, List<NodeRef> replicas) {

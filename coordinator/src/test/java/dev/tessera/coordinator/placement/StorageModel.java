@@ -92,6 +92,7 @@ public final class StorageModel {
         new NodeReport.MetadataDisk(
             CAPACITY_BYTES, metadataFreeBytes.getOrDefault(nodeId, CAPACITY_BYTES)),
         lostHistoriesByNodeId.get(nodeId),
+        null,
         null);
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param replacementSuspended whether so many storage nodes are down that none is replaced
  * @param stalledGroupIds groups that have a leader, but a sealed epoch or no confirming majority
  * @param waitReason why the leader publishes no change, and the next step; null if it does
+ * @param erasure null before wire version 4
  */
 public record ClusterStatus(
     long clusterId,
@@ -34,8 +35,11 @@ public record ClusterStatus(
     List<Integer> stalledGroupIds,
     List<ClockSkew> clockSkews,
     @Nullable String waitReason,
-    List<ImpairedNode> impairedNodes) {
-  public ClusterStatus withCoordinators(List<NodeRef> voters) {
+    List<ImpairedNode> impairedNodes,
+    @Nullable ErasureStatus erasure) {
+
+  /** Returns this status with what only the leader knows. */
+  public ClusterStatus withLeaderState(List<NodeRef> voters, @Nullable ErasureStatus newErasure) {
     return new ClusterStatus(
         clusterId,
         propagatedVersion,
@@ -50,7 +54,8 @@ public record ClusterStatus(
         stalledGroupIds,
         clockSkews,
         waitReason,
-        impairedNodes);
+        impairedNodes,
+        newErasure);
   }
 
   /** Returns the number of live gateways that can serve every request. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostHistory null unless a resume has removed groups from the node's copy of the state, and
  *     before wire version 3
  * @param speed null unless the node is a storage node or a witness, and before wire version 4
+ * @param erasure null unless the node has a disk, and before wire version 4
  */
 public record NodeReport(
     @Nullable List<GroupStatus> groups,
@@ -31,7 +32,8 @@ public record NodeReport(
     List<Integer> lostGroupIds,
     @Nullable MetadataDisk metadataDisk,
     @Nullable LostHistory lostHistory,
-    @Nullable MachineSpeed speed) {
+    @Nullable MachineSpeed speed,
+    @Nullable ErasureReport erasure) {
   /**
    * The file system of a node's metadata replicas.
    *
@@ -66,6 +68,7 @@ public record NodeReport(
         List.of(),
         null,
         null,
+        null,
         null);
   }
 
@@ -80,6 +83,22 @@ public record NodeReport(
         lostGroupIds,
         metadataDisk,
         lostHistory,
-        newSpeed);
+        newSpeed,
+        erasure);
+  }
+
+  public NodeReport withErasure(ErasureReport newErasure) {
+    return new NodeReport(
+        groups,
+        blobs,
+        unreachableNodeIds,
+        slowDisk,
+        unready,
+        divergedReplica,
+        lostGroupIds,
+        metadataDisk,
+        lostHistory,
+        speed,
+        newErasure);
   }
 }

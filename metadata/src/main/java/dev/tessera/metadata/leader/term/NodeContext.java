@@ -2,6 +2,7 @@ package dev.tessera.metadata.leader.term;
 
 import dev.tessera.metadata.state.cache.ObjectRowCache;
 import dev.tessera.metadata.state.query.ReadLimits;
+import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.metadata.BodyStore;
@@ -10,9 +11,12 @@ import dev.tessera.raft.AcceptanceTerms;
 import dev.tessera.rpc.FailFastClient;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -33,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param random used on {@code scheduler} only
  * @param stolenCpuPercent how much of the CPU time that the machine has recently needed its
  *     hypervisor has given to others
+ * @param bucketLister a linearizable read of the coordinators' buckets
  */
 public record NodeContext(
     NodeRef self,
@@ -49,7 +54,8 @@ public record NodeContext(
     MeterRegistry metrics,
     IntSupplier stolenCpuPercent,
     BodyStore bodyStore,
-    WebhookClient webhooks) {
+    WebhookClient webhooks,
+    Supplier<CompletableFuture<List<Bucket>>> bucketLister) {
   public NodeContext {
     rpc = FailFastClient.wrapClient(scheduler, rpc);
   }
@@ -85,7 +91,8 @@ public record NodeContext(
         metrics,
         stolenCpuPercent,
         bodyStore,
-        WebhookClient.NONE);
+        WebhookClient.NONE,
+        NodeContext::failListing);
   }
 
   /**
@@ -118,7 +125,13 @@ public record NodeContext(
         metrics,
         () -> 0,
         BodyStore.NONE,
-        WebhookClient.NONE);
+        WebhookClient.NONE,
+        NodeContext::failListing);
+  }
+
+  private static CompletableFuture<List<Bucket>> failListing() {
+    return CompletableFuture.failedFuture(
+        new RpcException(RpcException.Code.UNAVAILABLE, "This node has no coordinator"));
   }
 
   /**
