@@ -142,11 +142,15 @@ final class EpochChannel {
     });
   }
 
-  /** Beside the refill, {@code reader} gets either a confirmation or a validation, never both. */
-  void requestMissingEntry(EpochReader reader) {
+  /**
+   * Beside the refill, {@code reader} gets either a confirmation or a validation, never both.
+   *
+   * @param needsLeader whether the followers probably lack the last write
+   */
+  void requestMissingEntry(EpochReader reader, boolean needsLeader) {
     loop.submitTask(() -> {
       sampler.recordRead(reader.query);
-      boolean asksFollower = router.takeFollowerTurn();
+      boolean asksFollower = !needsLeader && router.takeFollowerTurn();
       (asksFollower ? validations : misses).add(reader);
       (asksFollower ? followerRefills : refills).add(reader);
     });

@@ -49,7 +49,7 @@ public final class MetadataCache {
    * @param history see {@link EntryHistory}
    * @param result null unless it was requested
    */
-  record EntrySummary(ResultDigest digest, byte history, @Nullable QueryResult result) {}
+  record EntrySummary(long asOf, ResultDigest digest, byte history, @Nullable QueryResult result) {}
 
   private final RingCache objects;
 
@@ -110,6 +110,7 @@ public final class MetadataCache {
             key,
             value ->
                 new EntrySummary(
+                    value.getLong(AS_OF_OFFSET),
                     readDigest(value),
                     value.get(HISTORY_OFFSET),
                     needsRecord && value.remaining() <= ContentRequest.MAX_RECORD_BYTES

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class ValidatedReads {
   private static final int MAX_PENDING_READ_COUNT = 32_768;
 
+  /** About twice the batches by which a busy follower lags. */
+  private static final int RECENT_BATCH_COUNT = 4;
+
   private final ReadQueues localQueues;
   private final ReadQueues sharedQueues;
   private final GroupCalls calls;
@@ -179,8 +182,14 @@ public final class ValidatedReads {
         channel.requestValidation(this);
       } else {
         markMissed();
-        channel.requestMissingEntry(this);
+        channel.requestMissingEntry(this, summary != null && isOftenWritten(summary));
       }
+    }
+
+    /** Returns whether the entry was stale at a check within the group's last few batches. */
+    private boolean isOftenWritten(MetadataCache.EntrySummary summary) {
+      return summary.history() == EntryHistory.STALE
+          && Math.abs(renewalVersion - summary.asOf()) <= RECENT_BATCH_COUNT;
     }
 
     /**

@@ -10,6 +10,7 @@ import dev.tessera.protocol.Versions;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
+import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateRequest;
 import dev.tessera.protocol.witness.WitnessRpc.ValidateResponse;
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.Test;
 
 /** One miss a millisecond in a group whose replicas differ in speed. No call is overdue. */
 class FollowerRefillTest extends MockGroup {
-  private static final long APPLIED_VERSION = Versions.getOpenVersion(1) + 10;
   private static final int READ_COUNT = 2_000;
   private static final List<NodeRef> REPLICAS =
       IntStream.range(0, 3).mapToObj(index -> new NodeRef(11 + index, "" + index)).toList();
@@ -44,6 +44,9 @@ class FollowerRefillTest extends MockGroup {
   /** The time for which each query occupies a replica. */
   private long serviceMillis;
 
+  private long appliedVersion = Versions.getOpenVersion(1) + 10;
+  private long marker;
+  private QueryResult storedResult = new QueryResult.Absent();
   private int replicaIndex;
   private int keyCount;
   private int validatedCount;
@@ -76,6 +79,21 @@ class FollowerRefillTest extends MockGroup {
   }
 
   @Test
+  void refillsAKeyThatKeepsChangingAtASlowLeader() {
+    latencyMillis[0] = 18;
+    readKeys();
+    for (int count = 0; count < 20; count++) {
+      readBusyKey();
+    }
+    Arrays.fill(refillCounts, 0);
+    for (int count = 0; count < 10; count++) {
+      readBusyKey();
+    }
+
+    assertThat(refillCounts).containsExactly(10, 0, 0);
+  }
+
+  @Test
   void avoidsASlowFollowerToo() {
     latencyMillis[0] = 18;
     latencyMillis[2] = 18;
@@ -99,6 +117,16 @@ class FollowerRefillTest extends MockGroup {
     serviceMillis = 2;
     readKeys();
     assertThat(readKeys()).as("mean latency").isLessThan(15);
+  }
+
+  private void readBusyKey() {
+    appliedVersion += 3;
+    marker = appliedVersion;
+    storedResult = new QueryResult.FoundObject(new byte[] {(byte) marker});
+    CompletableFuture<?> result =
+        client.readQuery(new Query.GetObject(ObjectKey.of(1, "busy")), Requester.ALWAYS_WAITING);
+    scheduler.advanceClock(25);
+    assertThat(result).isCompleted();
   }
 
   /** Returns the mean latency in milliseconds. */
@@ -144,8 +172,8 @@ class FollowerRefillTest extends MockGroup {
               + serviceMillis * queryCount;
       ReadResponse result =
           new ReadResponse(
-              APPLIED_VERSION + replicaIndex,
-              Collections.nCopies(queryCount, new QueryResult.Absent()),
+              appliedVersion + replicaIndex,
+              Collections.nCopies(queryCount, storedResult),
               replicaIndex == 0);
       scheduler.schedule(
           busyUntilMillis[replicaIndex] - scheduler.getMillis() + latencyMillis[replicaIndex],
@@ -153,12 +181,13 @@ class FollowerRefillTest extends MockGroup {
     } else {
       int readCount = ((ValidateRequest) request).hashes().length / ValidateRequest.HASHES_PER_READ;
       validatedCount += readCount;
+      long[] markers = new long[readCount];
+      Arrays.fill(markers, marker);
       scheduler.schedule(
           1,
           () ->
               response.complete(
-                  new ValidateResponse(
-                      APPLIED_VERSION + 2, new long[readCount], 0, APPLIED_VERSION)));
+                  new ValidateResponse(appliedVersion + 2, markers, 0, appliedVersion)));
     }
   }
 }
