@@ -131,6 +131,19 @@ class SlowNodeTest {
   }
 
   @Test
+  void countsNoTimeInWhichANodeWasDown() {
+    startCluster(1);
+    cluster.network.partition = (first, _) -> first.equals("storage1");
+    cluster.network.runFor(10_000);
+    cluster.network.partition = (_, _) -> false;
+    setSlowdown("storage1", Cause.DISK, 1);
+    cluster.network.runFor(2_000);
+    setSlowdown("storage1", Cause.DISK, 0);
+    cluster.network.runFor(5_000);
+    assertThat(listSlowNames()).isEmpty();
+  }
+
+  @Test
   void ignoresTheSyncsOfAHotCell() {
     cluster = new SimulatedCluster(directory);
     startCluster(1, 9);

@@ -58,6 +58,11 @@ public final class SlowNodeDetector {
   /** Returns {@code view} with the flags that the map should have. Call it about every second. */
   public ClusterView markSlowNodes(ClusterView view, long nowMillis) {
     histories.keySet().removeIf(nodeId -> view.findNode(nodeId) == null);
+    histories.forEach((nodeId, history) -> {
+      if (!view.isComplete() || !requireNonNull(view.findNode(nodeId)).isAvailable()) {
+        history.lastStableMillis = nowMillis;
+      }
+    });
     List<NodeInfo> changedNodes = new ArrayList<>();
     if (view.isComplete()) {
       view.getNodes(node -> node.isAvailable() && node.report().speed() != null).stream()

@@ -1,5 +1,6 @@
 package dev.tessera.gateway.blob;
 
+import dev.tessera.gateway.hedge.HedgePolicy;
 import dev.tessera.gateway.hedge.PeerState;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.EpochRecord;
@@ -59,6 +60,9 @@ final class VolumeSelector {
   private long nextStateCheckMillis = Long.MIN_VALUE;
   private long rotation;
 
+  /** Without a zone, every write has two copies, and must not visit all nodes to find a third. */
+  private long nextTwoCopyCheckMillis = Long.MIN_VALUE;
+
   VolumeSelector(
       Scheduler scheduler, VolumeDirectory directory, WriteTargets health, RandomGenerator random) {
     this.scheduler = scheduler;
@@ -83,8 +87,7 @@ final class VolumeSelector {
   }
 
   /**
-   * Returns one of {@code localVolumes} whose replicas are all healthy and not slow, or else the
-   * result of {@link #selectTarget()}.
+   * Returns one of {@code localVolumes} whose replicas are all healthy and not slow, or else the result of {@link #selectTarget()}, unless that too has only two copies.
    */
   @Nullable Target selectTarget(List<Volume> localVolumes) {
     int count = Math.min(localVolumes.size(), MAX_TARGET_COUNT);
@@ -94,10 +97,20 @@ final class VolumeSelector {
       if (!isRejected(volume)
           && areResponsive(volume.replicas())
           && !hasUnavailableReplica(volume)) {
-        return new Target(volume, volume.replicas(), 0);
+        return new Target(volume, volume.replicas(), 0); } }
+    Target best = selectTarget();
+    if (best == null || best.skippedNodeId() == 0) {
+      return best;
+    }
+    // No volume takes three copies, as without a zone. Other nodes would need new connections.
+    for (int step = 0; step < count; step++) {
+      Volume volume = localVolumes.get((start + step) % localVolumes.size());
+      Target local = isRejected(volume) || hasUnavailableReplica(volume) ? null : skipFailedReplica(volume);
+      if (local != null) {
+        return local;
       }
     }
-    return selectTarget();
+    return best;
   }
 
   /** Returns one of the best targets, or null if no volume can store two copies. */
@@ -105,13 +118,24 @@ final class VolumeSelector {
     refreshTargets();
     Target target = drawTarget();
     if (target != null
-        && target.skippedNodeId() == 0
-        && target.volume().replicas().stream().noneMatch(this::hasChangedState)) {
+        && (target.skippedNodeId() == 0 || scheduler.getMillis() < nextTwoCopyCheckMillis) && target.volume().replicas().stream().noneMatch(this::hasChangedState)) {
       return target;
     }
-    nextStateCheckMillis = Long.MIN_VALUE;
+    nextTwoCopyCheckMillis = scheduler.getMillis() + HedgePolicy.TICK_MILLIS;
+nextStateCheckMillis = Long.MIN_VALUE;
     refreshTargets();
     return drawTarget();
+  }
+
+  /** Returns null unless one replica has failed and the others are responsive. */
+  private @Nullable Target skipFailedReplica(Volume volume) {
+    for (NodeRef skipped : volume.replicas()) {
+      if (health.getState(skipped) == PeerState.SUSPECTED || health.getState(skipped) == PeerState.FAILING) {
+        List<NodeRef> nodes = volume.replicas().stream().filter(node -> !node.equals(skipped)).toList();
+        return areResponsive(nodes) ? new Target(volume, nodes, skipped.id()) : null;
+      }
+    }
+    return null;
   }
 
   /** Returns whether every writable volume has a replica with a full disk. */

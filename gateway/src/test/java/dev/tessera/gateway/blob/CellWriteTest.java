@@ -1,5 +1,6 @@
 package dev.tessera.gateway.blob;
 
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,6 +64,7 @@ class CellWriteTest implements RpcClient {
   private List<NodeRef> groupReplicas = createNodes(1, 2, 3);
   private int wireVersion = WireVersions.VERSION_4;
   private Fault fault;
+ private Set<Integer> faultyNodeIds = Set.of(2);
 
   @Test
   void storesSmallBlobsOnTheCellAndCachesEachAtItsLeader() {
@@ -101,6 +103,18 @@ class CellWriteTest implements RpcClient {
           .extracting(BlobRef::volumeId)
           .containsExactly(5, 6);
       assertThat(cachingNodeIds.get(blobs.get(index))).containsExactly(1);
+    }
+  }
+
+  @Test
+  void keepsBlobsOnTheirCellWhileEveryVolumeLacksAReplica() {
+    fault = Fault.FAILING_NODE;
+    faultyNodeIds = Set.of(2, 5, 8, 11);
+
+    List<BlobRef> blobs = writeBlobs(BLOB_LENGTH);
+
+    for (int index = 150; index < blobs.size(); index += 3) {
+      assertThat(blobs.get(index).volumeId()).isEqualTo(CELL_VOLUME_ID);
     }
   }
 
@@ -185,7 +199,7 @@ class CellWriteTest implements RpcClient {
     if (request instanceof WriteBlobs write) {
       recordCachedBlobs(write);
     }
-    Fault nodeFault = nodeId == 2 ? fault : null;
+    Fault nodeFault = faultyNodeIds.contains(nodeId) ? fault : null;
     CompletableFuture<R> result = new CompletableFuture<>();
     WriteStatus status =
         nodeFault == Fault.FULL_NODE

@@ -48,6 +48,12 @@ public final class MovePlanner {
   /** Balancing continues toward the narrower margin for this many rounds after a move by load. */
   private static final int BALANCING_ROUND_COUNT = 10;
 
+  /**
+   * {@link #PREDICTION_MARGIN} also applies for this many rounds after a group has got another
+   * witness or leader. Returning witnesses get their shards back one by one, which needs no move.
+   */
+  private static final int SETTLING_ROUND_COUNT = 10;
+
   /** A group that moved nothing is no source for the same reason for this many rounds. */
   private static final int RETRY_ROUND_COUNT = 3;
 
@@ -125,6 +131,7 @@ public final class MovePlanner {
 
   private long roundIndex;
   private long balancingEndRound;
+ private long settlingEndRound;
 
   /**
    * Returns the moves to start. The caller must pass the outcome of each to {@link #finishMove},
@@ -144,6 +151,9 @@ public final class MovePlanner {
     boolean isDecline = isDecline(statuses, total);
     statuses.forEach((groupId, status) -> getHistory(groupId).addReport(status, total, isDecline));
     measureNoise();
+    if (hasReassignedGroup(placements)) {
+      settlingEndRound = roundIndex + SETTLING_ROUND_COUNT;
+    }
     survey = new Survey(placements, statuses, healthyGroupIds);
     finishedGroupIds.clear();
     return new Round().planMoves();
@@ -187,6 +197,15 @@ public final class MovePlanner {
       retryRounds.put(attempt, roundIndex);
     }
     receivingRounds.put(move.destinationGroupId(), roundIndex + RETRY_ROUND_COUNT);
+  }
+
+  private boolean hasReassignedGroup(List<GroupPlacement> placements) {
+    Map<Integer, GroupPlacement> previousById = new HashMap<>();
+    survey.placements.forEach(group -> previousById.put(group.id(), group));
+    return placements.stream().anyMatch(group -> {
+      GroupPlacement previous = previousById.getOrDefault(group.id(), group);
+      return previous.preferredWitness() != group.preferredWitness() || !previous.replicas().getFirst().equals(group.replicas().getFirst());
+    });
   }
 
   private boolean isDecline(Map<Integer, GroupStatus> statuses, Load total) {
@@ -385,9 +404,7 @@ public final class MovePlanner {
       // The noise is relative, so an idle group is idle however much the others fluctuate.
       double deviation =
           noise * Math.min(1, loads.getLeaderLoad(group.placement) / TYPICAL_MIN_LOAD);
-      double margin =
-          isSpreading
-              ? PREDICTION_MARGIN
+      double margin = isSpreading || roundIndex < settlingEndRound ? PREDICTION_MARGIN
               : roundIndex < balancingEndRound
                   ? MoveEffect.BALANCED_MARGIN
                   : MoveEffect.UNBALANCED_MARGIN;

@@ -272,6 +272,26 @@ class MovePlannerTest {
   }
 
   @Test
+  void movesNoRangeWhileAReturnedWitnessGetsItsShardsBack() {
+    ModeledGroups cluster = new ModeledGroups(4);
+    cluster.runWorkload(mainWorkload, 90);
+    List<ModeledGroups.Group> cell = cluster.groups.subList(0, 3);
+    int returnedId = cell.getFirst().placement.preferredWitness();
+    cluster.groups.forEach(group -> group.healthy = false);
+    for (int index = 0; index < cell.size(); index++) {
+      cell.get(index).setWitness(cluster.groups.get(3 + 3 * index).placement.preferredWitness());
+    }
+    cluster.runWorkload(mainWorkload, 20);
+
+    cluster.groups.forEach(group -> group.healthy = true);
+    for (ModeledGroups.Group group : cell) {
+      group.setWitness(returnedId);
+      assertThat(cluster.runWorkload(mainWorkload, 2).moveCount()).isZero();
+    }
+    assertThat(cluster.runWorkload(mainWorkload, 30).moveCount()).isZero();
+  }
+
+  @Test
   void isolatesAHotKeyAndThenStops() {
     ModeledGroups cluster = new ModeledGroups(4);
     ObjectKey hotKey = drawUserKey(40_000, 40_001);
