@@ -87,7 +87,8 @@ final class VolumeSelector {
   }
 
   /**
-   * Returns one of {@code localVolumes} whose replicas are all healthy and not slow, or else the result of {@link #selectTarget()}, unless that too has only two copies.
+   * Returns one of {@code localVolumes} whose replicas are all healthy and not slow, or else the
+   * result of {@link #selectTarget()}, unless that too has only two copies.
    */
   @Nullable Target selectTarget(List<Volume> localVolumes) {
     int count = Math.min(localVolumes.size(), MAX_TARGET_COUNT);
@@ -97,7 +98,9 @@ final class VolumeSelector {
       if (!isRejected(volume)
           && areResponsive(volume.replicas())
           && !hasUnavailableReplica(volume)) {
-        return new Target(volume, volume.replicas(), 0); } }
+        return new Target(volume, volume.replicas(), 0);
+      }
+    }
     Target best = selectTarget();
     if (best == null || best.skippedNodeId() == 0) {
       return best;
@@ -105,7 +108,8 @@ final class VolumeSelector {
     // No volume takes three copies, as without a zone. Other nodes would need new connections.
     for (int step = 0; step < count; step++) {
       Volume volume = localVolumes.get((start + step) % localVolumes.size());
-      Target local = isRejected(volume) || hasUnavailableReplica(volume) ? null : skipFailedReplica(volume);
+      Target local =
+          isRejected(volume) || hasUnavailableReplica(volume) ? null : skipFailedReplica(volume);
       if (local != null) {
         return local;
       }
@@ -118,11 +122,12 @@ final class VolumeSelector {
     refreshTargets();
     Target target = drawTarget();
     if (target != null
-        && (target.skippedNodeId() == 0 || scheduler.getMillis() < nextTwoCopyCheckMillis) && target.volume().replicas().stream().noneMatch(this::hasChangedState)) {
+        && (target.skippedNodeId() == 0 || scheduler.getMillis() < nextTwoCopyCheckMillis)
+        && target.volume().replicas().stream().noneMatch(this::hasChangedState)) {
       return target;
     }
     nextTwoCopyCheckMillis = scheduler.getMillis() + HedgePolicy.TICK_MILLIS;
-nextStateCheckMillis = Long.MIN_VALUE;
+    nextStateCheckMillis = Long.MIN_VALUE;
     refreshTargets();
     return drawTarget();
   }
@@ -130,8 +135,10 @@ nextStateCheckMillis = Long.MIN_VALUE;
   /** Returns null unless one replica has failed and the others are responsive. */
   private @Nullable Target skipFailedReplica(Volume volume) {
     for (NodeRef skipped : volume.replicas()) {
-      if (health.getState(skipped) == PeerState.SUSPECTED || health.getState(skipped) == PeerState.FAILING) {
-        List<NodeRef> nodes = volume.replicas().stream().filter(node -> !node.equals(skipped)).toList();
+      if (health.getState(skipped) == PeerState.SUSPECTED
+          || health.getState(skipped) == PeerState.FAILING) {
+        List<NodeRef> nodes =
+            volume.replicas().stream().filter(node -> !node.equals(skipped)).toList();
         return areResponsive(nodes) ? new Target(volume, nodes, skipped.id()) : null;
       }
     }

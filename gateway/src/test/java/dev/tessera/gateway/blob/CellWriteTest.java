@@ -1,6 +1,5 @@
 package dev.tessera.gateway.blob;
 
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +31,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -64,7 +64,7 @@ class CellWriteTest implements RpcClient {
   private List<NodeRef> groupReplicas = createNodes(1, 2, 3);
   private int wireVersion = WireVersions.VERSION_4;
   private Fault fault;
- private Set<Integer> faultyNodeIds = Set.of(2);
+  private Set<Integer> faultyNodeIds = Set.of(2);
 
   @Test
   void storesSmallBlobsOnTheCellAndCachesEachAtItsLeader() {

@@ -131,7 +131,7 @@ public final class MovePlanner {
 
   private long roundIndex;
   private long balancingEndRound;
- private long settlingEndRound;
+  private long settlingEndRound;
 
   /**
    * Returns the moves to start. The caller must pass the outcome of each to {@link #finishMove},
@@ -202,10 +202,12 @@ public final class MovePlanner {
   private boolean hasReassignedGroup(List<GroupPlacement> placements) {
     Map<Integer, GroupPlacement> previousById = new HashMap<>();
     survey.placements.forEach(group -> previousById.put(group.id(), group));
-    return placements.stream().anyMatch(group -> {
-      GroupPlacement previous = previousById.getOrDefault(group.id(), group);
-      return previous.preferredWitness() != group.preferredWitness() || !previous.replicas().getFirst().equals(group.replicas().getFirst());
-    });
+    return placements.stream()
+        .anyMatch(group -> {
+          GroupPlacement previous = previousById.getOrDefault(group.id(), group);
+          return previous.preferredWitness() != group.preferredWitness()
+              || !previous.replicas().getFirst().equals(group.replicas().getFirst());
+        });
   }
 
   private boolean isDecline(Map<Integer, GroupStatus> statuses, Load total) {
@@ -404,7 +406,9 @@ public final class MovePlanner {
       // The noise is relative, so an idle group is idle however much the others fluctuate.
       double deviation =
           noise * Math.min(1, loads.getLeaderLoad(group.placement) / TYPICAL_MIN_LOAD);
-      double margin = isSpreading || roundIndex < settlingEndRound ? PREDICTION_MARGIN
+      double margin =
+          isSpreading || roundIndex < settlingEndRound
+              ? PREDICTION_MARGIN
               : roundIndex < balancingEndRound
                   ? MoveEffect.BALANCED_MARGIN
                   : MoveEffect.UNBALANCED_MARGIN;
