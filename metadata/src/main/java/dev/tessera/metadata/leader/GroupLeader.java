@@ -8,6 +8,7 @@ import dev.tessera.metadata.balance.PlannedMove;
 import dev.tessera.metadata.leader.epoch.EpochSupervisor;
 import dev.tessera.metadata.leader.epoch.HandoverBackoff;
 import dev.tessera.metadata.leader.epoch.ReplicaReconciler;
+import dev.tessera.metadata.leader.erasure.GroupErasure;
 import dev.tessera.metadata.leader.event.EventDelivery;
 import dev.tessera.metadata.leader.expiry.CallExpiry;
 import dev.tessera.metadata.leader.expiry.ExpiryRules;
@@ -72,6 +73,7 @@ public final class GroupLeader {
   private final LoadMeter load;
   private final RangeBalancer balancer;
   private final TenantMaintenance tenants;
+  private final GroupErasure erasure;
   private final EventDelivery eventDelivery;
   private @Nullable WritePipeline pipeline;
 
@@ -89,6 +91,7 @@ public final class GroupLeader {
     this.eventDelivery = new EventDelivery(term);
     this.balancer = new RangeBalancer(term, mover, load);
     this.tenants = new TenantMaintenance(term, mover, epochs, this::writeMutations);
+    this.erasure = new GroupErasure(term, mover, epochs, this::writeMutations);
   }
 
   public void start() {
@@ -107,6 +110,7 @@ public final class GroupLeader {
     new GarbageDrain(term).start();
     new ReferenceMaintenance(term).start();
     tenants.start();
+    erasure.start();
     eventDelivery.start();
     term.repeatTask(
         Math.min(FIRST_EXPIRY_DELAY_MILLIS, UPLOAD_EXPIRY_PERIOD_MILLIS),
@@ -127,7 +131,8 @@ public final class GroupLeader {
 
   public List<TaskStatus> describeTasks() {
     return Stream.concat(
-            Stream.of(versionExpiry.getStatus()), eventDelivery.describeTasks().stream())
+            Stream.of(versionExpiry.getStatus(), erasure.getStatus()),
+            eventDelivery.describeTasks().stream())
         .toList();
   }
 
