@@ -48,6 +48,7 @@
               <skip>false</skip>
               <includes>
                 <include>**/FileDamage*</include>
+                <include>**/FileSearch*</include>
                 <include>**/InMemoryKeyValueStore*</include>
               </includes>
             </configuration>
