@@ -15,7 +15,6 @@ import dev.tessera.gateway.pool.OwnerTasks;
 import dev.tessera.gateway.pool.PoolMembership;
 import dev.tessera.gateway.pool.PoolQueues;
 import dev.tessera.gateway.pool.PoolServer;
-import dev.tessera.gateway.pool.PooledBlobClient;
 import dev.tessera.gateway.pool.ReceivedBlobs;
 import dev.tessera.gateway.pool.WriteRelayClient;
 import dev.tessera.protocol.ObjectKey;
@@ -130,8 +129,7 @@ final class GatewayNode extends Node {
       ReplicatedBlobClient blobs = createBlobClient.apply(local);
       if (blobs != null) {
         client.enableBodies(blobs);
-        blobClients.put(
-            client, pool == null ? blobs : new PooledBlobClient(local, pool, directory, blobs));
+        blobClients.put(client, blobs);
       }
       if (pool != null) {
         client.joinPool(pool, new ReceivedBlobs(blobCache, BLOB_CACHE_BYTES));

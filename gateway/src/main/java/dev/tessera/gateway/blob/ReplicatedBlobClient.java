@@ -136,19 +136,6 @@ public final class ReplicatedBlobClient implements BlobClient, BodyClient {
     cache.put(blob, ByteBuffer.wrap(body));
   }
 
-  /**
-   * Leases the current upload generation for a blob that another gateway writes, and returns it.
-   */
-  public int leaseGeneration() {
-    generations.leaseCurrentGeneration();
-    return local.context.uploadGeneration().get();
-  }
-
-  /** Notes an upload generation that a storage node has reported to another gateway. */
-  public void raiseGeneration(int generation) {
-    local.context.uploadGeneration().accumulateAndGet(generation, Math::max);
-  }
-
   /** Counts a read of a large blob. One that is read only once must not evict many small ones. */
   private boolean isPopular(BlobRange range, int readLength) {
     boolean isLong = range.blob().length() > MAX_CACHED_LENGTH;

@@ -14,7 +14,6 @@ import dev.tessera.gateway.pool.OwnerTasks;
 import dev.tessera.gateway.pool.PoolMembership;
 import dev.tessera.gateway.pool.PoolQueues;
 import dev.tessera.gateway.pool.PoolServer;
-import dev.tessera.gateway.pool.PooledBlobClient;
 import dev.tessera.gateway.pool.ReceivedBlobs;
 import dev.tessera.gateway.pool.WriteRelayClient;
 import dev.tessera.protocol.cluster.ClusterMap;
@@ -50,8 +49,7 @@ public final class ClientFactory {
   /** The clients of one event loop that serves S3 requests. */
   public record Clients(MetadataClient metadata, BlobClient blobs) {}
 
-  private record DirectClients(
-      BatchLoop loop, ValidatingMetadataClient metadata, ReplicatedBlobClient blobs) {}
+  private record DirectClients(ValidatingMetadataClient metadata, ReplicatedBlobClient blobs) {}
 
   private final GroupDirectory directory;
   private final VolumeDirectory volumes;
@@ -99,9 +97,7 @@ public final class ClientFactory {
   public Clients createClients(Loop loop, SharedQueues shared) {
     DirectClients direct = createDirectClients(loop, shared);
     direct.metadata().joinPool(shared.pool(), receivedBlobs);
-    return new Clients(
-        direct.metadata(),
-        new PooledBlobClient(direct.loop(), shared.pool(), directory, direct.blobs()));
+    return new Clients(direct.metadata(), direct.blobs());
   }
 
   /** Returns a server that runs the tasks of other gateways on {@code loop}. */
@@ -123,7 +119,7 @@ public final class ClientFactory {
         new ReplicatedBlobClient(
             createBlobQueues(loop, batchLoop), shared.blobs(), blobCache, metrics);
     metadata.enableBodies(blobs);
-    return new DirectClients(batchLoop, metadata, blobs);
+    return new DirectClients(metadata, blobs);
   }
 
   private BlobQueues createBlobQueues(Loop loop, BatchLoop batchLoop) {
