@@ -272,7 +272,7 @@ final class EventChecker {
         NotificationRule.Element.QUEUE,
         List.of(),
         /* eventMask= */ -1,
-        new byte[0],
-        new byte[0]);
+        NotificationRule.Affix.EMPTY,
+        NotificationRule.Affix.EMPTY);
   }
 }

@@ -105,9 +105,18 @@ public final class NotificationsCommand implements Callable<Integer> {
       rules.removeIf(rule -> rule.id().equals(added.id));
       rules.add(
           new NotificationClient.Rule(
-              added.id, requireNonNull(added.webhook), added.events, added.prefix, added.suffix));
+              added.id,
+              requireNonNull(added.webhook),
+              added.events,
+              encodeAffix(added.prefix),
+              encodeAffix(added.suffix)));
     }
     return rules;
+  }
+
+  /** Encodes only the characters that a filter would otherwise decode. */
+  private static String encodeAffix(String text) {
+    return text.replace("%", "%25").replace("+", "%2B");
   }
 
   private void printRules(List<NotificationClient.Rule> rules, PrintWriter output) {

@@ -1,4 +1,4 @@
-/** The commands for webhooks and for a bucket's notifications. */
+/** The command for a bucket's notifications. */
 @NullMarked
 package dev.tessera.cli.notification;
 

@@ -264,8 +264,8 @@ public final class TestGroup implements GroupStateMachine.Listener {
                     NotificationRule.Element.QUEUE,
                     List.of(),
                     -1,
-                    new byte[0],
-                    new byte[0]))
+                    NotificationRule.Affix.EMPTY,
+                    NotificationRule.Affix.EMPTY))
             .toList();
     changeSettings(settings ->
         settings.withNotifications(new NotificationSettings("bucket", "region", rules)));

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tessera.protocol.cluster.Webhook;
 import dev.tessera.protocol.notification.EventType;
 import dev.tessera.protocol.notification.NotificationRule;
+import dev.tessera.protocol.notification.NotificationRule.Affix;
 import dev.tessera.s3.Names;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.xml.XmlElement;
@@ -66,7 +67,7 @@ final class NotificationDocuments {
           .writeElement("Id", rule.id())
           .writeElement(arnName, Webhook.ARN_PREFIX + rule.webhookName());
       rule.eventPatterns().forEach(pattern -> xml.writeElement("Event", pattern));
-      if (rule.prefix().length + rule.suffix().length > 0) {
+      if (!(rule.prefix().text() + rule.suffix().text()).isEmpty()) {
         xml.writeMarkup("<Filter><S3Key>");
         writeFilterRule(xml, "Prefix", rule.prefix());
         writeFilterRule(xml, "Suffix", rule.suffix());
@@ -109,7 +110,7 @@ final class NotificationDocuments {
     if (patterns.isEmpty()) {
       throw S3Error.MALFORMED_XML.withMessage(rule.name() + " requires an Event element.");
     }
-    Map<String, byte[]> filter = parseFilter(rule.findChild("Filter"));
+    Map<String, Affix> filter = parseFilter(rule.findChild("Filter"));
     return new NotificationRule(
         id.isEmpty() ? UUID.randomUUID().toString() : id,
         arn.substring(Webhook.ARN_PREFIX.length()),
@@ -118,8 +119,8 @@ final class NotificationDocuments {
         patterns.stream()
             .mapToInt(NotificationDocuments::parseMask)
             .reduce(0, (left, right) -> left | right),
-        filter.getOrDefault("prefix", new byte[0]),
-        filter.getOrDefault("suffix", new byte[0]));
+        filter.getOrDefault("prefix", Affix.EMPTY),
+        filter.getOrDefault("suffix", Affix.EMPTY));
   }
 
   private static int parseMask(String pattern) {
@@ -137,8 +138,8 @@ final class NotificationDocuments {
   }
 
   /** Returns the values by their lower-case names. */
-  private static Map<String, byte[]> parseFilter(@Nullable XmlElement filter) {
-    Map<String, byte[]> values = new HashMap<>();
+  private static Map<String, Affix> parseFilter(@Nullable XmlElement filter) {
+    Map<String, Affix> values = new HashMap<>();
     XmlElement key = filter == null ? null : filter.checkChildren("S3Key").findChild("S3Key");
     if (key == null) {
       return values;
@@ -146,13 +147,24 @@ final class NotificationDocuments {
     for (XmlElement rule : key.checkRepeatableChildren("FilterRule").children()) {
       String name =
           rule.checkChildren("Name", "Value").getText("Name").strip().toLowerCase(Locale.ROOT);
-      byte[] value = Names.checkKeyLength(rule.getText("Value")).getBytes(UTF_8);
+      Affix value = parseAffix(rule.getText("Value"));
       if (!(name.equals("prefix") || name.equals("suffix")) || values.put(name, value) != null) {
         throw S3Error.INVALID_ARGUMENT.withMessage(
             "A Filter has at most one FilterRule with the Name prefix, and one with suffix.");
       }
     }
     return values;
+  }
+
+  private static Affix parseAffix(String text) {
+    try {
+      Affix affix = Affix.decode(text);
+      Names.checkKeyLength(new String(affix.bytes(), UTF_8));
+      return affix;
+    } catch (IllegalArgumentException _) {
+      throw S3Error.INVALID_ARGUMENT.withMessage(
+          "The Value of a FilterRule is URL-encoded, so a percent sign is %25.");
+    }
   }
 
   private static void checkDistinct(NotificationRule first, NotificationRule second) {
@@ -165,11 +177,11 @@ final class NotificationDocuments {
     }
   }
 
-  private static void writeFilterRule(XmlWriter xml, String name, byte[] value) {
-    if (value.length > 0) {
+  private static void writeFilterRule(XmlWriter xml, String name, Affix value) {
+    if (!value.text().isEmpty()) {
       xml.openElement("FilterRule")
           .writeElement("Name", name)
-          .writeElement("Value", new String(value, UTF_8))
+          .writeElement("Value", value.text())
           .closeElement("FilterRule");
     }
   }

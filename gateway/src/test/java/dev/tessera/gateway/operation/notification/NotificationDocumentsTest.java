@@ -2,6 +2,7 @@ package dev.tessera.gateway.operation.notification;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.tessera.protocol.ObjectKey;
@@ -54,6 +55,20 @@ class NotificationDocumentsTest {
   }
 
   @Test
+  void decodesAFilterAsAmazonDoes() {
+    NotificationRule rule =
+        NotificationDocuments.parseRules(
+                EXAMPLE.replace("u/&amp;&#13;", "day%3D1/a+b%2B\u00e9").getBytes(UTF_8))
+            .getLast();
+
+    assertThat(rule.matches(EventType.CREATED_BY_PUT, ObjectKey.of(1, "day=1/a b+\u00e9.jpg")))
+        .isTrue();
+    assertThatThrownBy(
+            () -> NotificationDocuments.parseRules(EXAMPLE.replace(".jpg", "100%").getBytes(UTF_8)))
+        .hasMessageContaining("%25");
+  }
+
+  @Test
   void acceptsAByteOrderMarkAndCrlf() {
     assertThat(
             NotificationDocuments.parseRules(
@@ -75,8 +90,8 @@ class NotificationDocumentsTest {
                             NotificationRule.Element.QUEUE,
                             List.of(),
                             -1,
-                            prefix.getBytes(UTF_8),
-                            suffix.getBytes(UTF_8))))
+                            NotificationRule.Affix.decode(prefix),
+                            NotificationRule.Affix.decode(suffix))))
             .toList();
     List<ObjectKey> keys =
         texts.stream()

@@ -23,10 +23,9 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 
 /** Leads a {@link TestGroup}, whose log applies each proposal at once. */
-final class TestLeader {
+public final class TestLeader {
   private TestLeader() {}
 
-  @SuppressWarnings("unchecked")
   static LeaderTerm createTerm(
       TestGroup group,
       VirtualScheduler scheduler,
@@ -45,6 +44,11 @@ final class TestLeader {
             () -> Instant.EPOCH,
             new SplittableRandom(1),
             new SimpleMeterRegistry());
+    return createTerm(group, node, onProposal);
+  }
+
+  @SuppressWarnings("unchecked")
+  public static LeaderTerm createTerm(TestGroup group, NodeContext node, Runnable onProposal) {
     ReplicatedLog<ApplyResult> log =
         (ReplicatedLog<ApplyResult>)
             Proxy.newProxyInstance(

@@ -1,9 +1,8 @@
-package dev.tessera.cli.notification;
+package dev.tessera.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tessera.cli.admin.AdminCommand;
 import dev.tessera.cli.admin.ClusterOptions.Connection;
 import dev.tessera.command.CommandException;
 import dev.tessera.command.Json;
