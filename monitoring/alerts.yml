@@ -144,3 +144,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Removed objects may be on a disk beyond their erasure deadline. Run 'tessera status'."
+      - alert: TesseraWebhookBacklog
+        expr: max by (webhook) (tessera_webhook_backlog_age_seconds) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Events wait for webhook {{ $labels.webhook }}. Run 'tessera webhook list'."
+      - alert: TesseraWebhookDroppedEvents
+        expr: >-
+          sum by (webhook) (increase(tessera_webhook_dropped_events_total[1h])) > 0
+          or sum by (webhook) (tessera_webhook_unreported_drops) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Events for webhook {{ $labels.webhook }} were dropped. Its receiver must catch up from listings."

@@ -12,6 +12,7 @@ import dev.tessera.cli.admin.StateCommand;
 import dev.tessera.cli.admin.StatusCommand;
 import dev.tessera.cli.admin.TaskCommand;
 import dev.tessera.cli.admin.UpgradeCommand;
+import dev.tessera.cli.admin.WebhookCommand;
 import dev.tessera.cli.load.BenchCommand;
 import dev.tessera.cli.load.ChaosCommand;
 import dev.tessera.cli.load.TimingCommand;
@@ -51,6 +52,7 @@ public final class Tessera {
           StatusPageCommand.class,
           KeyCommand.class,
           BucketCommand.class,
+          WebhookCommand.class,
           AuditCommand.class,
           TaskCommand.class,
           DiskCommand.class,

@@ -7,20 +7,13 @@ import static org.awaitility.Awaitility.await;
 import dev.tessera.cli.endpoint.TargetEnvironment;
 import dev.tessera.cli.tenant.TenantClient;
 import dev.tessera.command.Json;
-import dev.tessera.launcher.ClusterDirectory;
-import dev.tessera.launcher.ClusterProbe;
-import dev.tessera.launcher.ClusterStatusCommand.NodeRow;
-import dev.tessera.metadata.leader.move.MoveRpc;
-import dev.tessera.protocol.KeyRange;
-import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.metadata.EpochRecord;
-import dev.tessera.protocol.metadata.GroupStatus;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,18 +25,16 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 class TenantsIT {
-  private static final int MAX_ATTEMPTS = 200;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @TempDir static Path directory;
   @AutoClose static LocalCluster cluster;
+  static ClusterFaults faults;
   @AutoClose static S3Client s3;
   @AutoClose static S3Client secondS3;
   @AutoClose final ExecutorService threads = Executors.newCachedThreadPool();
@@ -51,26 +42,15 @@ class TenantsIT {
   @BeforeAll
   static void startCluster() {
     cluster = LocalCluster.start(directory);
-    s3 = createRetryingClient(0);
-    secondS3 = createRetryingClient(1);
-  }
-
-  private static S3Client createRetryingClient(int gatewayIndex) {
-    return cluster
-        .createClientBuilder(gatewayIndex)
-        .overrideConfiguration(settings ->
-            settings.retryStrategy(
-                AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                    .maxAttempts(MAX_ATTEMPTS)
-                    .circuitBreakerEnabled(false)
-                    .backoffStrategy(BackoffStrategy.fixedDelay(Duration.ofMillis(200)))
-                    .build()))
-        .build();
+    faults = new ClusterFaults(cluster);
+    s3 = faults.createRetryingClient(0);
+    secondS3 = faults.createRetryingClient(1);
   }
 
   /** Its requests go to all gateways. */
   private static TenantClient createTenantClient(String bucket) {
-    return new TenantClient(TargetEnvironment.read(directory).createTarget(bucket), MAX_ATTEMPTS);
+    return new TenantClient(
+        TargetEnvironment.read(directory).createTarget(bucket), ClusterFaults.MAX_ATTEMPTS);
   }
 
   private static String runBucketCommand(String... arguments) {
@@ -122,8 +102,10 @@ class TenantsIT {
             "--default-quota=" + TenantModel.QUOTA_BYTES,
             "--wait");
         isCounted.set(true);
-        moveCount = CompletableFuture.supplyAsync(() -> moveTenantsUntil(isStopped), threads);
-        injectFaults();
+        moveCount =
+            CompletableFuture.supplyAsync(
+                () -> faults.movePrefixesUntil("model", 6, isStopped), threads);
+        faults.pauseAndKillNodes();
       } finally {
         isStopped.set(true);
       }
@@ -134,57 +116,6 @@ class TenantsIT {
       assertThat(client.listUsage("", "").entries())
           .isEqualTo(models.stream().map(TenantModel::computeUsage).toList());
     }
-  }
-
-  private static void injectFaults() throws InterruptedException {
-    for (String role : List.of("storage", "witness")) {
-      List<NodeRow> nodes =
-          cluster.getStatus().nodes().stream().filter(node -> node.role().equals(role)).toList();
-      LocalCluster.sendSignal("STOP", nodes.getLast());
-      Thread.sleep(2_000);
-      LocalCluster.sendSignal("CONT", nodes.getLast());
-      Thread.sleep(2_000);
-      LocalCluster.stopNodes("KILL", List.of(nodes.getFirst()));
-      Thread.sleep(2_000);
-      cluster.startMissingNodes();
-    }
-  }
-
-  /** Returns the number of moves that a source has acknowledged. */
-  private static int moveTenantsUntil(AtomicBoolean isStopped) {
-    Random random = new Random(1);
-    int moveCount = 0;
-    try (ClusterProbe probe = createProbe()) {
-      long bucketId = probe.getAdmin().fetchState().join().buckets().get("model").id();
-      while (!isStopped.get()) {
-        KeyRange tenant = KeyRange.ofPrefix(ObjectKey.of(bucketId, "u/" + random.nextInt(6) + "/"));
-        Map<Integer, List<GroupStatus>> groups = probe.describeGroups().join();
-        List<Integer> groupIds = List.copyOf(groups.keySet());
-        for (int groupId : groupIds) {
-          EpochRecord record = ClusterProbe.findNewestRecord(groups.get(groupId));
-          if (record.ownsRange(tenant)) {
-            MoveRpc.MoveRequest request =
-                new MoveRpc.MoveRequest(
-                    groupId, tenant, groupIds.get(random.nextInt(groupIds.size())));
-            moveCount +=
-                probe
-                    .getLoop()
-                    .call(record.leader().address(), MoveRpc.MOVE_RANGE, request, 5_000)
-                    .handle((_, failure) -> failure == null ? 1 : 0)
-                    .join();
-          }
-        }
-        Thread.sleep(300);
-      }
-    } catch (IOException | InterruptedException failure) {
-      throw new IllegalStateException(failure);
-    }
-    return moveCount;
-  }
-
-  private static ClusterProbe createProbe() throws IOException {
-    ClusterDirectory files = new ClusterDirectory(directory);
-    return new ClusterProbe(files.readLayout(), files.readCredentials());
   }
 
   @Test
@@ -245,14 +176,26 @@ class TenantsIT {
   }
 
   @Test
-  void runsTheExampleOfTheApplicationGuide() {
+  void runsTheExampleOfTheApplicationGuide() throws IOException {
     Programs.assumeWorking("python3", "-c", "import boto3");
+    int port;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = socket.getLocalPort();
+    }
     ProcessBuilder example =
-        new ProcessBuilder("python3", "../docs/examples/photo_sync.py", "guide");
+        new ProcessBuilder(
+            "python3", "../docs/examples/photo_sync.py", "guide", Integer.toString(port));
+    cluster
+        .runCommand("webhook", "add", "thumbnails", "http://127.0.0.1:" + port + "/")
+        .requireSuccess()
+        .lines()
+        .map(line -> line.split("=", 2))
+        .forEach(pair -> example.environment().put(pair[0], pair[1]));
     example.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
     example.environment().putAll(cluster.readEnvironment());
     example.environment().put("AWS_EC2_METADATA_DISABLED", "true");
 
-    assertThat(Launcher.runProcess(example).requireSuccess()).contains("which use 600000 bytes");
+    assertThat(Launcher.runProcess(example).requireSuccess())
+        .contains("which use 600000 bytes", "created and deleted a thumbnail");
   }
 }

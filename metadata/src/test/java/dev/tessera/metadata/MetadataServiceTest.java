@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.disk.InMemoryKeyValueStore;
 import dev.tessera.metadata.leader.term.NodeContext;
+import dev.tessera.metadata.leader.term.WebhookClient;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.RangeChange;
@@ -67,7 +68,9 @@ class MetadataServiceTest implements Scheduler, RpcServer, RpcClient {
                 new Random(1),
                 new SimpleMeterRegistry(),
                 () -> 0,
-                BodyStore.NONE));
+                BodyStore.NONE,
+                WebhookClient.NONE,
+                CompletableFuture::new));
     service.start(this);
     GroupReplica replica = service.addReplica(1);
     machine = replica.getStateMachine();

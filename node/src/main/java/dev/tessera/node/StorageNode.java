@@ -15,11 +15,12 @@ import dev.tessera.metadata.MetadataService;
 import dev.tessera.metadata.PeerCatchUp;
 import dev.tessera.metadata.RestartService;
 import dev.tessera.metadata.ScanExecutor;
+import dev.tessera.metadata.leader.event.EventDelivery;
 import dev.tessera.metadata.leader.term.NodeContext;
-import dev.tessera.metadata.leader.term.WebhookClient;
 import dev.tessera.metadata.state.GroupCommand;
 import dev.tessera.metadata.state.cache.ObjectRowCache;
 import dev.tessera.metadata.state.query.ReadLimits;
+import dev.tessera.node.webhook.HttpWebhookClient;
 import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.LocalBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
@@ -255,9 +256,10 @@ public final class StorageNode extends NodeCommand {
                 node.getMeters(),
                 stolenTime::getPercent,
                 bodyStore,
-                WebhookClient.NONE,
+                new HttpWebhookClient(coordinator::findWebhook, HttpWebhookClient.DEFAULT_TIMEOUT),
                 coordinator.createBucketRegistry(loop.scheduler())::listBuckets));
     localBlobs.thenAccept(metadata::setLocalBlobs);
+    EventDelivery.registerMetrics(node.getMeters());
     metadata.start(node.getServer());
     tasks.setMetadata(metadata);
     new RestartService(metadata, disk.raftHost()).start(node.getServer());

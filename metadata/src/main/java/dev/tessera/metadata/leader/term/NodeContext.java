@@ -60,41 +60,6 @@ public record NodeContext(
     rpc = FailFastClient.wrapClient(scheduler, rpc);
   }
 
-  /** Creates a context without webhooks. */
-  public NodeContext(
-      NodeRef self,
-      Scheduler scheduler,
-      RpcClient rpc,
-      Executor readExecutor,
-      Executor listExecutor,
-      Executor scanExecutor,
-      ObjectRowCache rowCache,
-      ReadLimits readLimits,
-      Supplier<ClusterMap> clusterMap,
-      InstantSource wallClock,
-      RandomGenerator random,
-      MeterRegistry metrics,
-      IntSupplier stolenCpuPercent,
-      BodyStore bodyStore) {
-    this(
-        self,
-        scheduler,
-        rpc,
-        readExecutor,
-        listExecutor,
-        scanExecutor,
-        rowCache,
-        readLimits,
-        clusterMap,
-        wallClock,
-        random,
-        metrics,
-        stolenCpuPercent,
-        bodyStore,
-        WebhookClient.NONE,
-        NodeContext::failListing);
-  }
-
   /**
    * Creates a context whose listings and scans run on {@code readExecutor}, without stolen time,
    * blobs and webhooks.

@@ -105,7 +105,8 @@ class EventDeliveryTest {
             metrics,
             () -> 0,
             BodyStore.NONE,
-            webhooks);
+            webhooks,
+            CompletableFuture::new);
     LeaderTerm term = TestLeader.createTerm(group, node, () -> {});
     term.getWallClock().pollReplicas();
     delivery = new EventDelivery(term);
