@@ -126,6 +126,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Less than 15% of the space is free. Add storage nodes."
+      - alert: TesseraMasterKeyMissing
+        expr: tessera_master_key_missing > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the master key, and fails requests for encrypted objects. Run 'tessera master-key status'."
       - alert: TesseraFrequentEpochChanges
         expr: max(increase(tessera_epoch_changes_total[10m])) > 60
         for: 10m

@@ -77,11 +77,19 @@ final class FakeBlobs {
               if (!blobs.containsKey(blob)) {
                 throw new BlobMissingException(blob);
               }
-              ByteBuf buffer = Unpooled.wrappedBuffer(blobs.get(blob), offset, length);
+              ByteBuf buffer =
+                  returnsExclusiveBuffer(blob, length)
+                      ? Unpooled.copiedBuffer(blobs.get(blob), offset, length)
+                      : Unpooled.wrappedBuffer(blobs.get(blob), offset, length);
               readBuffers.add(buffer);
               return buffer;
             },
             loop);
+      }
+
+      @Override
+      public boolean returnsExclusiveBuffer(BlobRef blob, int length) {
+        return length > BlobRef.MAX_SMALL_LENGTH;
       }
 
       @Override

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.command.Failures;
 import dev.tessera.coordinator.client.CoordinatorClient;
+import dev.tessera.gateway.encryption.DataKey;
 import dev.tessera.gateway.encryption.EncryptionSettings;
 import dev.tessera.gateway.encryption.MasterKeys;
 import dev.tessera.protocol.cluster.GatewayRpc;
@@ -58,6 +59,7 @@ final class EncryptionOptions {
     ScheduledExecutorService thread =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("master-keys").daemon().factory());
+    thread.execute(DataKey::warmUpCipher);
     coordinator.addListener(thread, _ -> loader.checkActiveKey());
     thread.scheduleWithFixedDelay(
         () -> {

@@ -83,4 +83,9 @@ public interface BlobClient {
    * runs. An upload holds this from before its first write until its metadata write has a result.
    */
   Runnable beginUpload();
+
+  /** Returns whether no cache and no other reader shares the result of a read of {@code length}. */
+  default boolean returnsExclusiveBuffer(BlobRef blob, int length) {
+    return false;
+  }
 }

@@ -84,6 +84,11 @@ public final class ReplicatedBlobClient implements BlobClient, BodyClient {
   }
 
   @Override
+  public boolean returnsExclusiveBuffer(BlobRef blob, int length) {
+    return blob.length() > MAX_CACHED_LENGTH && length > MAX_CACHED_RANGE_LENGTH;
+  }
+
+  @Override
   public void startRead(BlobRef blob, int offset, int length, BlobReadListener listener) {
     Objects.checkFromIndexSize(offset, length, blob.length());
     if (length == 0) {
@@ -138,10 +143,10 @@ public final class ReplicatedBlobClient implements BlobClient, BodyClient {
 
   /** Counts a read of a large blob. One that is read only once must not evict many small ones. */
   private boolean isPopular(BlobRange range, int readLength) {
-    boolean isLong = range.blob().length() > MAX_CACHED_LENGTH;
-    if (isLong && readLength > MAX_CACHED_RANGE_LENGTH) {
+    if (returnsExclusiveBuffer(range.blob(), readLength)) {
       return false;
     }
+    boolean isLong = range.blob().length() > MAX_CACHED_LENGTH;
     boolean wasRead = cache.isProbablyPresent(range);
     if (!wasRead && (isLong || readLength == range.getDataLength())) {
       cache.put(range, ByteBuffer.allocate(0));

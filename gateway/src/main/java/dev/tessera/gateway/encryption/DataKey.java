@@ -24,6 +24,11 @@ public final class DataKey {
   /** Netty pools buffers of this size, and maps and zeroes those above 1 MiB for each use. */
   private static final int MAX_BUFFER_BYTES = 32 * Segments.STORED_BYTES;
 
+  /** Long enough for the vectorized path, and as often as its compilation needs: about 0.15 s. */
+  private static final int WARM_UP_BYTES = 560;
+
+  private static final int WARM_UP_COUNT = 15_000;
+
   private static final ThreadLocal<SegmentCipher> CIPHERS =
       ThreadLocal.withInitial(SegmentCipher::new);
 
@@ -35,6 +40,21 @@ public final class DataKey {
 
   public static DataKey generate() {
     return new DataKey(Primitives.generateBytes(Primitives.KEY_BYTES));
+  }
+
+  /**
+   * Gets the cipher compiled. Only compiled code uses the CPU's AES instructions, and whole
+   * segments would take 100 MB at 50 MB/s to get there, on the event loops.
+   */
+  public static void warmUpCipher() {
+    DataKey key = generate();
+    ByteBuf plaintext = Unpooled.wrappedBuffer(new byte[WARM_UP_BYTES]);
+    for (long index = 0; index < WARM_UP_COUNT; index++) {
+      long offset = index * WARM_UP_BYTES;
+      key.decryptSegments(
+              key.encryptBlob(plaintext, offset), offset, 0, WARM_UP_BYTES, /* isInPlace= */ true)
+          .release();
+    }
   }
 
   /** Returns a new argument for {@link #derivePartKey}. */
@@ -88,13 +108,19 @@ public final class DataKey {
    * @param offset that of the first segment's plaintext within its object or part
    * @param skippedBytes the plaintext before the result, which is less than a segment
    * @param length that of the result, which ends in the last segment
+   * @param isInPlace whether to overwrite {@code segments}, which are still in the CPU's cache
    * @throws IllegalStateException if a segment is not authentic
    */
-  public ByteBuf decryptSegments(ByteBuf segments, long offset, int skippedBytes, int length) {
+  public ByteBuf decryptSegments(
+      ByteBuf segments, long offset, int skippedBytes, int length, boolean isInPlace) {
     SegmentCipher cipher = CIPHERS.get();
     ByteBuf plaintext = Unpooled.EMPTY_BUFFER;
     try {
-      plaintext = allocateBuffer(length);
+      // A segment is copied before its plaintext, which is shorter, is written.
+      plaintext =
+          isInPlace
+              ? segments.retainedSlice(segments.readerIndex(), length).clear()
+              : allocateBuffer(length);
       for (int start = 0; plaintext.isWritable(); start += Segments.PLAINTEXT_BYTES) {
         int storedLength = Math.min(Segments.STORED_BYTES, segments.readableBytes());
         segments.readBytes(cipher.input, 0, storedLength);

@@ -1,11 +1,13 @@
 package dev.tessera.gateway.transfer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.blob.BlobClient;
 import dev.tessera.gateway.blob.BlobReadListener;
 import dev.tessera.gateway.encryption.DataKey;
 import dev.tessera.gateway.encryption.Segments;
+import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.object.Content;
 import dev.tessera.s3.ByteRange;
@@ -129,11 +131,9 @@ public final class ContentReader implements ByteSource {
   }
 
   CompletableFuture<ByteBuf> readSlice(Slice slice) {
-    SliceDecrypter current = decrypter;
-    return current == null || slice.length == 0
+    return decrypter == null || slice.length == 0
         ? readStoredBytes(slice)
-        : readStoredBytes(selectSegments(slice))
-            .thenApply(data -> current.decryptSlice(slice, data));
+        : readStoredBytes(selectSegments(slice)).thenApply(data -> decryptSlice(slice, data));
   }
 
   /** Like {@link #readSlice}, without a future. */
@@ -141,18 +141,30 @@ public final class ContentReader implements ByteSource {
     if (decrypter == null || slice.length == 0) {
       startStoredRead(slice, listener);
     } else {
-      startStoredRead(selectSegments(slice), new DecryptingListener(decrypter, slice, listener));
+      startStoredRead(selectSegments(slice), new DecryptingListener(this, slice, listener));
     }
   }
 
-  private record DecryptingListener(
-      SliceDecrypter decrypter, Slice slice, BlobReadListener listener)
+  private ByteBuf decryptSlice(Slice slice, ByteBuf segments) {
+    boolean isExclusive =
+        slice.blobIndex >= 0
+            && blobs.returnsExclusiveBuffer(
+                content.blobs().get(slice.blobIndex), segments.readableBytes());
+    return requireNonNull(decrypter).decryptSlice(slice, segments, isExclusive);
+  }
+
+  private record DecryptingListener(ContentReader reader, Slice slice, BlobReadListener listener)
       implements BlobReadListener {
+    @Override
+    public @Nullable RequestTrace getTrace() {
+      return listener.getTrace();
+    }
+
     @Override
     public void onBlobRead(ByteBuf segments) {
       ByteBuf plaintext;
       try {
-        plaintext = decrypter.decryptSlice(slice, segments);
+        plaintext = reader.decryptSlice(slice, segments);
       } catch (RuntimeException failure) {
         listener.onBlobReadFailed(failure);
         return;

@@ -67,7 +67,7 @@ final class SliceDecrypter {
   }
 
   /** Returns the plaintext of {@code slice} from its {@code segments}, which it releases. */
-  ByteBuf decryptSlice(Slice slice, ByteBuf segments) {
+  ByteBuf decryptSlice(Slice slice, ByteBuf segments, boolean isInPlace) {
     int index = slice.blobIndex();
     int skippedBytes = slice.offset() % Segments.PLAINTEXT_BYTES;
     DataKey blobKey = index < 0 || salts.length == 0 ? key : key.derivePartKey(salts[index]);
@@ -75,6 +75,7 @@ final class SliceDecrypter {
         segments,
         (index < 0 ? 0 : offsets[index]) + slice.offset() - skippedBytes,
         skippedBytes,
-        slice.length());
+        slice.length(),
+        isInPlace);
   }
 }
