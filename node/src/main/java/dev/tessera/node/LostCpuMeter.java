@@ -15,8 +15,25 @@ final class LostCpuMeter {
   private static final double UNCONTENDED_UTILIZATION = 0.5;
   private static final double CONTENDED_UTILIZATION = 0.9;
 
-  /** The unit of /proc/stat on every architecture that the JDK supports. */
-  private static final long NANOS_PER_TICK = 10_000_000;
+  /** Kernel threads and network helpers may use this share of a process's time on its behalf. */
+  private static final double DELEGATED_SYSTEM_SHARE = 0.5;
+
+  /** The CPU time of a process, in the unit of /proc/stat. */
+  record ProcessTicks(long user, long system) {
+    /** Parses the line of /proc/self/stat, whose second field can contain any character. */
+    static ProcessTicks parseLine(String line) {
+      String[] fields = line.substring(line.lastIndexOf(')') + 1).strip().split(" ", -1);
+      if (fields.length <= STIME_INDEX) {
+        throw new IllegalArgumentException("line='" + line + "' has no CPU time");
+      }
+      return new ProcessTicks(
+          Long.parseLong(fields[UTIME_INDEX]), Long.parseLong(fields[STIME_INDEX]));
+    }
+  }
+
+  // Counted from the field after the name; see proc_pid_stat(5).
+  private static final int UTIME_INDEX = 11;
+  private static final int STIME_INDEX = 12;
 
   // The columns are user, nice, system, idle, iowait, irq, softirq and steal; see proc_stat(5).
   private static final int USER_INDEX = 0;
@@ -27,7 +44,7 @@ final class LostCpuMeter {
 
   private BitSet lastCores = new BitSet();
   private long[] lastTicks = new long[STEAL_INDEX + 1];
-  private long lastProcessNanos;
+  private ProcessTicks lastProcess = new ProcessTicks(0, 0);
   private double lostShare;
 
   int getPercent() {
@@ -48,28 +65,33 @@ final class LostCpuMeter {
    * Adds the time since the last sample, unless {@code cores} has changed.
    *
    * @param statLines the lines of /proc/stat
-   * @param processNanos the CPU time that this process has used
+   * @param process the CPU time that this process has used
    */
-  void addSample(List<String> statLines, BitSet cores, long processNanos) {
+  void addSample(List<String> statLines, BitSet cores, ProcessTicks process) {
     long[] ticks = sumTicks(statLines, cores);
     long[] deltas = new long[ticks.length];
     // The kernel's iowait can fall.
     Arrays.setAll(deltas, index -> Math.max(0, ticks[index] - lastTicks[index]));
-    double processTicks = (double) (processNanos - lastProcessNanos) / NANOS_PER_TICK;
+    ProcessTicks own =
+        new ProcessTicks(
+            process.user() - lastProcess.user(), process.system() - lastProcess.system());
     if (cores.equals(lastCores) && Arrays.stream(deltas).sum() > 0) {
-      lostShare += SMOOTHING * (computeLostShare(deltas, processTicks) - lostShare);
+      lostShare += SMOOTHING * (computeLostShare(deltas, own) - lostShare);
     }
     lastCores = cores;
     lastTicks = ticks;
-    lastProcessNanos = processNanos;
+    lastProcess = process;
   }
 
   /** Niced processes yield their cores, and interrupts mostly serve this process. */
-  private static double computeLostShare(long[] ticks, double processTicks) {
+  private static double computeLostShare(long[] ticks, ProcessTicks own) {
     double total = (double) Arrays.stream(ticks).sum();
     double demand = total - ticks[IDLE_INDEX] - ticks[IOWAIT_INDEX];
     double stolenShare = ticks[STEAL_INDEX] / Math.max(demand, MIN_DEMAND_SHARE * total);
-    double otherTicks = Math.max(0, ticks[USER_INDEX] + ticks[SYSTEM_INDEX] - processTicks);
+    double delegatedTicks = DELEGATED_SYSTEM_SHARE * (own.user() + own.system());
+    double otherTicks =
+        Math.max(0, ticks[USER_INDEX] - own.user())
+            + Math.max(0, ticks[SYSTEM_INDEX] - own.system() - delegatedTicks);
     double contention =
         Math.clamp(
             (demand / total - UNCONTENDED_UTILIZATION)

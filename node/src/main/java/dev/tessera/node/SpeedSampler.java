@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class SpeedSampler {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpeedSampler.class);
   private static final Path STAT_FILE = Path.of("/proc/stat");
+  private static final Path PROCESS_FILE = Path.of("/proc/self/stat");
   private static final Path STATUS_FILE = Path.of("/proc/self/status");
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final String CORES_FIELD = "Cpus_allowed_list:";
@@ -56,7 +56,8 @@ final class SpeedSampler {
       lostCpu.addSample(
           Files.readAllLines(STAT_FILE),
           cores,
-          ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos());
+          LostCpuMeter.ProcessTicks.parseLine(
+              Files.readString(PROCESS_FILE, StandardCharsets.ISO_8859_1)));
       lostCpuPercent = lostCpu.getPercent();
     } catch (IOException failure) {
       // A lack of file descriptors ends again, and the next sample covers the gap.

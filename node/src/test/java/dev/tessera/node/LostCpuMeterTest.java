@@ -3,6 +3,7 @@ package dev.tessera.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.tessera.node.LostCpuMeter.ProcessTicks;
 import dev.tessera.protocol.cluster.MachineSpeed;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -17,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class LostCpuMeterTest {
   private static final BitSet CORES = LostCpuMeter.parseCores("1");
+
+  private static final ProcessTicks NO_TICKS = new ProcessTicks(0, 0);
 
   private final LostCpuMeter meter = new LostCpuMeter();
 
@@ -47,7 +50,26 @@ class LostCpuMeterTest {
                   .formatted(second * (own + other), second * niced, second * idle, second * steal),
               "intr 1 2"),
           CORES,
-          second * own * 10_000_000);
+          new ProcessTicks(second * own, 0));
+    }
+    assertThat(meter.getPercent()).isEqualTo(expectedPercent);
+  }
+
+  /** The first case is a busy storage node of a fleet whose network runs in another process. */
+  @ParameterizedTest
+  @CsvSource({"138, 62, 168, 134, 9", "20, 10, 20, 380, 89"})
+  void countsOnlyTheSystemTimeThatTheProcessDoesNotExplain(
+      long ownUser, long ownSystem, long user, long system, int expectedPercent) {
+    for (long second = 1_000; second < 1_030; second++) {
+      meter.addSample(
+          List.of(
+              "cpu1 %d 0 %d 0 0 0 %d 0 0 0"
+                  .formatted(
+                      second * user, second * system, user + system < 400 ? second * 23 : 0)),
+          CORES,
+          ProcessTicks.parseLine(
+              "7 (a) b) S 1 1 1 0 -1 0 9 0 0 0 %d %d 0 0\n"
+                  .formatted(second * ownUser, second * ownSystem)));
     }
     assertThat(meter.getPercent()).isEqualTo(expectedPercent);
   }
@@ -55,8 +77,8 @@ class LostCpuMeterTest {
   @Test
   void skipsTheSampleAfterAChangeOfCores() {
     List<String> lines = List.of("cpu0 0 0 0 9 0 0 0 0 0 0", "cpu1 9000 0 0 0 0 0 0 9000 0 0");
-    meter.addSample(lines, LostCpuMeter.parseCores("0"), 0);
-    meter.addSample(lines, CORES, 0);
+    meter.addSample(lines, LostCpuMeter.parseCores("0"), NO_TICKS);
+    meter.addSample(lines, CORES, NO_TICKS);
     assertThat(meter.getPercent()).isZero();
   }
 
@@ -69,7 +91,8 @@ class LostCpuMeterTest {
   @ParameterizedTest
   @ValueSource(strings = {"cpu1", "cpu1 1 2 3 4", "cpu1 1 2 3 4 5 6 7 x"})
   void rejectsALineWithoutStolenTime(String line) {
-    assertThatIllegalArgumentException().isThrownBy(() -> meter.addSample(List.of(line), CORES, 0));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> meter.addSample(List.of(line), CORES, NO_TICKS));
   }
 
   @Test

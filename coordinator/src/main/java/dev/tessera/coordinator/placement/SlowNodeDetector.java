@@ -34,6 +34,11 @@ public final class SlowNodeDetector {
   /** At most one of this many nodes of a kind is slow, so that the others can take their load. */
   private static final int NODES_PER_SLOW_NODE = 6;
 
+  /**
+   * Every storage node saves the whole map after a change, so a large kind collects its changes.
+   */
+  private static final long CHANGE_PAUSE_MILLIS_PER_NODE = 40;
+
   private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
 
   /** Only nodes of one kind have comparable machines. */
@@ -54,29 +59,32 @@ public final class SlowNodeDetector {
   }
 
   private final Map<Integer, History> histories = new HashMap<>();
+  private final Map<Kind, Long> nextChangeMillisByKind = new HashMap<>();
 
   /** Returns {@code view} with the flags that the map should have. Call it about every second. */
   public ClusterView markSlowNodes(ClusterView view, long nowMillis) {
     histories.keySet().removeIf(nodeId -> view.findNode(nodeId) == null);
+    boolean isComplete = view.isComplete();
     histories.forEach((nodeId, history) -> {
-      if (!view.isComplete() || !requireNonNull(view.findNode(nodeId)).isAvailable()) {
+      if (!isComplete || !requireNonNull(view.findNode(nodeId)).isAvailable()) {
         history.lastStableMillis = nowMillis;
       }
     });
     List<NodeInfo> changedNodes = new ArrayList<>();
-    if (view.isComplete()) {
+    if (isComplete) {
       view.getNodes(node -> node.isAvailable() && node.report().speed() != null).stream()
           .collect(
               Collectors.groupingBy(
                   node -> new Kind(node.info().role(), node.report().groups() != null)))
-          .values()
-          .forEach(nodes -> changedNodes.addAll(listChangedNodes(view, nodes, nowMillis)));
+          .forEach(
+              (kind, nodes) -> changedNodes.addAll(listChangedNodes(view, kind, nodes, nowMillis)));
     }
     return changedNodes.isEmpty() ? view : view.withNodes(changedNodes);
   }
 
   private List<NodeInfo> listChangedNodes(
-      ClusterView view, List<ObservedNode> nodes, long nowMillis) {
+      ClusterView view, Kind kind, List<ObservedNode> nodes, long nowMillis) {
+    boolean isChangeDue = nowMillis >= nextChangeMillisByKind.getOrDefault(kind, Long.MIN_VALUE);
     SpeedComparison comparison = new SpeedComparison(view, nodes);
     List<NodeInfo> changedNodes = new ArrayList<>();
     List<ObservedNode> candidates = new ArrayList<>();
@@ -88,7 +96,7 @@ public final class SlowNodeDetector {
       if (isSlow ? history.excess > MAX_RECOVERED_EXCESS : history.excess < MIN_SLOW_EXCESS) {
         history.lastStableMillis = nowMillis;
       }
-      long durationMillis = nowMillis - history.lastStableMillis;
+      long durationMillis = isChangeDue ? nowMillis - history.lastStableMillis : 0;
       if (isSlow && durationMillis >= history.recoveryMillis) {
         history.backoffEndMillis = nowMillis + BACKOFF_RESET_MILLIS;
         changedNodes.add(setSlow(node, false, comparison, nowMillis));
@@ -109,6 +117,9 @@ public final class SlowNodeDetector {
                 : MIN_RECOVERY_MILLIS;
         changedNodes.add(setSlow(node, true, comparison, nowMillis));
       }
+    }
+    if (!changedNodes.isEmpty()) {
+      nextChangeMillisByKind.put(kind, nowMillis + CHANGE_PAUSE_MILLIS_PER_NODE * nodes.size());
     }
     return changedNodes;
   }

@@ -16,7 +16,7 @@ import java.util.function.ToLongFunction;
  * load explains.
  */
 final class SpeedComparison {
-  private static final double LOST_CPU_MARGIN_PERCENT = 30;
+  private static final double LOST_CPU_MARGIN_PERCENT = 35;
 
   /** A delay reaches its limit at three times the usual one, plus this. */
   private static final double DELAY_MARGIN_MICROS = 10_000;

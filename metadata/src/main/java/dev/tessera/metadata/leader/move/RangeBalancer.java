@@ -8,9 +8,11 @@ import dev.tessera.metadata.balance.LoadMeter;
 import dev.tessera.metadata.balance.MovePlanner;
 import dev.tessera.metadata.balance.PlannedMove;
 import dev.tessera.metadata.balance.RangeSelector;
+import dev.tessera.metadata.balance.SettledPlacements;
 import dev.tessera.metadata.leader.move.MoveRpc.BalanceResponse;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.GroupSurvey;
@@ -50,6 +52,7 @@ public final class RangeBalancer {
   private final RangeMover mover;
   private final LoadMeter load;
   private final MovePlanner planner = new MovePlanner();
+  private final SettledPlacements placements = new SettledPlacements();
   private Map<Integer, GroupStatus> leaders = Map.of();
 
   public RangeBalancer(LeaderTerm term, RangeMover mover, LoadMeter load) {
@@ -60,7 +63,8 @@ public final class RangeBalancer {
 
   /** Completes when this round's moves have been requested. */
   public CompletableFuture<?> planMoves() {
-    List<GroupPlacement> groups = term.getNode().clusterMap().get().groups();
+    ClusterMap map = term.getNode().clusterMap().get();
+    List<GroupPlacement> groups = map.groups();
     if (groups.size() < 2
         || groups.getFirst().id() != term.getGroupId()
         || !mover.canStartMoves()) {
@@ -73,7 +77,10 @@ public final class RangeBalancer {
         .thenAccept(statuses -> {
           leaders = selectLeaders(statuses);
           planner
-              .planMoves(groups, leaders, findHealthyGroupIds(groups, statuses))
+              .planMoves(
+                  placements.listPlacements(map, term.getMillis()),
+                  leaders,
+                  findHealthyGroupIds(groups, statuses))
               .forEach(this::requestMove);
         });
   }
