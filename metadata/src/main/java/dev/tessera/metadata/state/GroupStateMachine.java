@@ -173,16 +173,7 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
     }
     exporter.recordChanges(changes);
     WriteSet placedChanges = callTable.placeRows(changes, result.state(), current);
-    if (!invalidatesCache(command, result.state(), changes)) {
-      cachedRows.addBatch(
-          result.state().version(),
-          command instanceof GroupCommand.Batch ? changes : new WriteSet());
-      current.write(placedChanges, index);
-    } else {
-      cachedRows.close();
-      current.write(placedChanges, index);
-      cachedRows = rowCache.startGeneration(result.state().version());
-    }
+    writeChanges(command, result.state(), changes, () -> current.write(placedChanges, index));
     if (command instanceof GroupCommand.FinishErasure
         || command instanceof GroupCommand.BeginImport) {
       cleanedBeforeMillis = ErasureRow.readFrom(current).cleanedBeforeMillis();
@@ -222,19 +213,43 @@ public final class GroupStateMachine implements StateMachine<ApplyResult> {
   }
 
   /**
-   * Only the puts and deletions of a batch enter the cache, so any other change of a cached row
-   * ends its generation. So does the arrival of a range, whose entries may be stale.
+   * Runs {@code write}, and keeps the cache consistent with it. Only the puts and deletions of a
+   * batch enter the cache, so any other change of a cached row ends its generation.
    */
-  private static boolean invalidatesCache(
-      GroupCommand command, GroupState after, WriteSet changes) {
+  private void writeChanges(
+      GroupCommand command, GroupState after, WriteSet changes, Runnable write) {
     boolean isBatch = command instanceof GroupCommand.Batch;
-    return (command instanceof GroupCommand.Open
-            && after.record().ranges().stream()
-                .anyMatch(owned -> owned.arrivalVersion() == after.version()))
-        || changes.hasSpilledValues()
-        || changes.getChanges().stream()
-            .filter(change -> !isBatch || change instanceof WriteSet.DeleteRange)
-            .anyMatch(change -> CacheGeneration.affectsCache(change, after.record()));
+    boolean losesObjects = changes.hasSpilledValues();
+    boolean losesBuckets = false;
+    for (WriteSet.Change change : changes.getChanges()) {
+      if (!isBatch || change instanceof WriteSet.DeleteRange) {
+        losesObjects |= CacheGeneration.affectsObjects(change, after.record());
+        losesBuckets |= CacheGeneration.affectsBuckets(change);
+      }
+    }
+    if (command instanceof GroupCommand.Open open) {
+      cachedRows.recordDepartures(state.record(), after.record());
+      losesObjects |= hasStaleArrival(open.rangeChange(), after);
+    }
+    if (!losesObjects && !losesBuckets) {
+      cachedRows.addBatch(after.version(), isBatch ? changes : new WriteSet());
+      write.run();
+      return;
+    }
+    cachedRows.close();
+    write.run();
+    cachedRows =
+        losesObjects || isBatch
+            ? rowCache.startGeneration(after.version())
+            : rowCache.continueObjects(cachedRows, after.version());
+  }
+
+  /** An adopted range has no entries unless it has been here before. Other arrivals may have. */
+  private boolean hasStaleArrival(RangeChange change, GroupState after) {
+    return after.record().ranges().stream()
+        .filter(owned -> owned.arrivalVersion() == after.version())
+        .anyMatch(owned ->
+            !(change instanceof RangeChange.Adopt) || cachedRows.hasStaleEntries(owned.range()));
   }
 
   private void publishState(GroupState newState) {

@@ -11,6 +11,8 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.Query;
+import dev.tessera.protocol.metadata.QueryResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,6 +44,34 @@ class MovedRangeCacheTest {
 
     assertThat(group.getState().record().overlaps(outgoing)).isFalse();
     assertThat(group.isCached(createKey("a"))).isTrue();
+  }
+
+  @Test
+  void keepsOwnedRowsAndPatchesTheirPagesThroughAnAdoptionThatBringsABucketFence() {
+    Query query =
+        new Query.ListObjects(createKey("a/"), KeyRange.ofPrefix(createKey("a/")), "/", 10);
+    group.evaluate(query);
+    source.write(new Mutation.ReopenBucket(IMPORTED.start(), IMPORTED.end(), 1));
+    group.apply(new GroupCommand.ImportChunk(MOVE_ID, 0, source.exportRows(IMPORTED)));
+    group.changeEpoch(new RangeChange.Adopt(MOVE_ID, 0, List.of()));
+    group.write(createPut("a/1", "etag"));
+
+    assertThat(group.getState().record().ownsRange(IMPORTED)).isTrue();
+    assertThat(group.isCached(createKey("a"))).isTrue();
+    assertThat(((QueryResult.ObjectSegment) group.evaluateFromCache(query)).decodePage().entries())
+        .hasSize(1);
+  }
+
+  @Test
+  void returnsNoCachedRowOfARangeThatHasLeftAndReturned() {
+    TestGroup replica = createGroupWithMovedRow();
+    TestGroup other = new TestGroup(OWNED);
+    other.write(new Mutation.ReopenBucket(createKey(""), OWNED.end(), 1), createPut("a", "new"));
+    replica.apply(new GroupCommand.BeginImport(MOVE_ID, OWNED));
+    replica.apply(new GroupCommand.ImportChunk(MOVE_ID, 0, other.exportRows(OWNED)));
+    replica.changeEpoch(new RangeChange.Adopt(MOVE_ID, 0, List.of()));
+
+    assertThat(replica.findEtag("a")).isEqualTo("new");
   }
 
   /**

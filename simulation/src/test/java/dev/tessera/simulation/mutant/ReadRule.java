@@ -82,7 +82,10 @@ enum ReadRule implements Rule {
       replaceValue(
           "ObjectListingRead", "new KeyRange(afterEntries, ObjectKey.MAX)", "KeyRange.ALL")),
   MARKER_COMPARED_WITH_STORAGE_VERSION(
-      replaceValue("MetadataCache", "value.getLong(AS_OF_OFFSET)", "renewedVersion")),
+      new Patch(
+          "MetadataCache",
+          "value.getLong(AS_OF_OFFSET) <",
+          "($OFF ? renewedVersion : value.getLong(AS_OF_OFFSET)) <")),
   AUDIT_REPORTS_MISMATCH(replaceValue("CacheAudit", "marker <= cachedAsOf", "false")),
   EXCESSIVE_MARKER_REPORTED(
       replaceValue(

@@ -56,7 +56,8 @@ enum StateRule implements Rule {
   REOPEN_CHECKS_WHOLE_RANGE(
       replaceValue("BatchTransaction", "new KeyRange(key, reopen.end())", "KeyRange.ofKey(key)")),
   ARRIVAL_ENDS_ROW_CACHE(
-      replaceValue("GroupStateMachine", "owned.arrivalVersion() == after.version()", "false")),
+      replaceValue("GroupStateMachine", "cachedRows.hasStaleEntries(owned.range())", "false")),
+  KEPT_PAGES_STAY_PATCHED(skipStatement("CacheGeneration", "hasPages = predecessor.hasPages;")),
   COPY_SOURCE_CONDITION(replaceValue("VersionChanges", "source.matches(version)", "true")),
   KEPT_CONTENT_WITHOUT_VERSIONS(
       replaceValue("BatchTransaction", "condition.keepsContent() && fence.isVersioned()", "false")),
@@ -89,6 +90,7 @@ enum StateRule implements Rule {
           List.of(
               new Mutant(ANCESTOR_PREFIX_HASHES, WITNESS_FAILOVER, P2_FRESHNESS),
               new Mutant(ARRIVAL_ENDS_ROW_CACHE, MOVES, P2_FRESHNESS),
+              new Mutant(KEPT_PAGES_STAY_PATCHED, MOVES, P2_FRESHNESS),
               new Mutant(SUPERSEDED_WRITE_NOT_CACHED, MOVES, P2_FRESHNESS),
               new Mutant(READ_OWNERSHIP_CHECK, MOVES, P2_FRESHNESS),
               new Mutant(CACHED_PAGES_PATCHED, WITNESS_FAILOVER, P2_FRESHNESS),

@@ -7,6 +7,7 @@ import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.EpochRecord;
+import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.Query;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,7 @@ public final class CacheGeneration {
   private static final int MAX_BATCHES_PER_PAGE_READ = 64;
 
   private static final int MIN_PAGE_GROWTH_BYTES = 256;
+  private static final int MAX_DEPARTED_RANGE_COUNT = 256;
 
   // A key is the generation's ID, one of these types, and the row key or the prefix.
   private static final byte ROW = 0;
@@ -47,7 +51,14 @@ public final class CacheGeneration {
 
   private final RingCache entries;
   private final long id;
+
+  /** Replaces {@link #id} in the keys of the rows of buckets. */
+  private final long bucketsId;
+
   private final RangePages rangePages;
+
+  /** The ranges that have left the group since the first generation with this {@link #id}. */
+  private final List<KeyRange> departedRanges;
 
   /** Orders fills and batches. Lookups do not take it. */
   private final ReentrantLock lock = new ReentrantLock();
@@ -61,7 +72,20 @@ public final class CacheGeneration {
   CacheGeneration(RingCache entries, long id, long version) {
     this.entries = entries;
     this.id = id;
-    rangePages = new RangePages(entries, this::createKey);
+    bucketsId = id;
+    rangePages = new RangePages(entries, (type, name) -> createKey(id, type, name));
+    departedRanges = new ArrayList<>();
+    highWatermark = version;
+  }
+
+  /** Creates a generation with the objects and pages of the closed {@code predecessor}. */
+  CacheGeneration(CacheGeneration predecessor, long bucketsId, long version) {
+    entries = predecessor.entries;
+    id = predecessor.id;
+    this.bucketsId = bucketsId;
+    rangePages = predecessor.rangePages;
+    departedRanges = predecessor.departedRanges;
+    hasPages = predecessor.hasPages;
     highWatermark = version;
   }
 
@@ -75,20 +99,55 @@ public final class CacheGeneration {
         : isCachedRow(row);
   }
 
-  /** Returns whether {@code change} affects a row for which {@link #isReadFromCache} holds. */
-  public static boolean affectsCache(WriteSet.Change change, EpochRecord record) {
+  /** Returns whether {@code change} affects an object that {@code record} owns. */
+  public static boolean affectsObjects(WriteSet.Change change, EpochRecord record) {
+    return affectsRows(
+        change,
+        row -> RowKeys.isObjectRow(row) && isReadFromCache(row, record),
+        () -> record.ranges().stream().map(owned -> RowKeys.getObjectRows(owned.range())));
+  }
+
+  public static boolean affectsBuckets(WriteSet.Change change) {
+    return affectsRows(
+        change,
+        row -> row[0] == RowKeys.BUCKET_FENCES,
+        () -> Stream.of(RowKeys.getBucketFenceRows(KeyRange.ALL)));
+  }
+
+  /** {@code isIncluded} and {@code rowRanges} describe the same rows. */
+  private static boolean affectsRows(
+      WriteSet.Change change,
+      Predicate<byte[]> isIncluded,
+      Supplier<Stream<RowKeys.RowRange>> rowRanges) {
     return switch (change) {
-      case WriteSet.Put put -> isReadFromCache(put.key(), record);
-      case WriteSet.SpilledPut put -> isReadFromCache(put.key(), record);
-      case WriteSet.Delete delete -> isReadFromCache(delete.key(), record);
+      case WriteSet.Put put -> isIncluded.test(put.key());
+      case WriteSet.SpilledPut put -> isIncluded.test(put.key());
+      case WriteSet.Delete delete -> isIncluded.test(delete.key());
       case WriteSet.DeleteRange deleted ->
-          Stream.concat(
-                  Stream.of(RowKeys.getBucketFenceRows(KeyRange.ALL)),
-                  record.ranges().stream().map(owned -> RowKeys.getObjectRows(owned.range())))
+          rowRanges
+              .get()
               .anyMatch(rows ->
                   Arrays.compareUnsigned(rows.start(), deleted.end()) < 0
                       && Arrays.compareUnsigned(deleted.start(), rows.end()) < 0);
     };
+  }
+
+  /** Notes the ranges that the group has given up between two records. Needs the apply thread. */
+  public void recordDepartures(EpochRecord before, EpochRecord after) {
+    departedRanges.addAll(KeyRange.subtractAll(listRanges(before), listRanges(after)));
+    if (departedRanges.size() > MAX_DEPARTED_RANGE_COUNT) {
+      departedRanges.clear();
+      departedRanges.add(KeyRange.ALL);
+    }
+  }
+
+  /** Returns whether entries from before a departure may overlap {@code range}. */
+  public boolean hasStaleEntries(KeyRange range) {
+    return departedRanges.stream().anyMatch(range::overlaps);
+  }
+
+  private static List<KeyRange> listRanges(EpochRecord record) {
+    return record.ranges().stream().map(OwnedRange::range).toList();
   }
 
   private static boolean isCachedRow(byte[] row) {
@@ -275,8 +334,12 @@ public final class CacheGeneration {
   }
 
   private byte[] createKey(byte type, byte[] name) {
+    return createKey(type == ROW && name[0] == RowKeys.BUCKET_FENCES ? bucketsId : id, type, name);
+  }
+
+  private static byte[] createKey(long generationId, byte type, byte[] name) {
     return ByteBuffer.allocate(Long.BYTES + 1 + name.length)
-        .putLong(id)
+        .putLong(generationId)
         .put(type)
         .put(name)
         .array();

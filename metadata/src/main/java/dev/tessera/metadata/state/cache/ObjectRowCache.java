@@ -22,4 +22,9 @@ public final class ObjectRowCache {
   public CacheGeneration startGeneration(long version) {
     return new CacheGeneration(entries, nextGenerationId.getAndIncrement(), version);
   }
+
+  /** Starts a generation with the objects and pages of {@code closed}, and no rows of buckets. */
+  public CacheGeneration continueObjects(CacheGeneration closed, long version) {
+    return new CacheGeneration(closed, nextGenerationId.getAndIncrement(), version);
+  }
 }
