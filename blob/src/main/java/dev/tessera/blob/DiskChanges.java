@@ -10,7 +10,6 @@ import dev.tessera.blob.node.Peers;
 import dev.tessera.protocol.blob.DiskReport;
 import dev.tessera.protocol.blob.DiskReport.State;
 import dev.tessera.protocol.blob.DiskRpc;
-import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.WireVersions;
 import java.io.IOException;
@@ -149,7 +148,7 @@ record DiskChanges(DiskSet disks, DiskSupervisor supervisor, DiskReporter report
         && awaitOperation(closing)
         && service != null
         && service.getStore().getIndex().computeLiveBytes() == 0) {
-      registry.getLayout().deleteStore(directory, requireNonNull(entry).id());
+      registry.deleteStore(directory, requireNonNull(entry).id());
     }
   }
 
@@ -176,7 +175,7 @@ record DiskChanges(DiskSet disks, DiskSupervisor supervisor, DiskReporter report
       operation.get(MAX_WAIT_SECONDS, TimeUnit.SECONDS);
       return true;
     } catch (ExecutionException failure) {
-      Throwable cause = Futures.unwrap(failure);
+      Throwable cause = requireNonNull(failure.getCause());
       throw createRejection(
           cause instanceof DiskRefusal ? String.valueOf(cause.getMessage()) : cause.toString());
     } catch (TimeoutException _) {

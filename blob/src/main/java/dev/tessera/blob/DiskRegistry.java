@@ -232,6 +232,18 @@ final class DiskRegistry {
     }
   }
 
+  /** Deletes the closed store of a drained disk. */
+  void deleteStore(Path directory, long diskId) throws IOException {
+    if (directory.equals(layout.settings().nodeDirectory())) {
+      // An edit may be deleting the index inside it.
+      synchronized (this) {
+        layout.deleteStore(directory, diskId);
+      }
+    } else {
+      layout.deleteStore(directory, diskId);
+    }
+  }
+
   void notifyOpened() {
     openListener.run();
   }

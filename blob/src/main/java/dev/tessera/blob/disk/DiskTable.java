@@ -78,7 +78,7 @@ public final class DiskTable {
   private static final Assignment SINGLE_ASSIGNMENT = new Assignment(0, FIRST_DISK_ID, 0, false, 0);
 
   private final Map<Long, Entry> disks = new LinkedHashMap<>();
-  private final Map<Integer, Assignment> assignments = new HashMap<>();
+  private final Map<Integer, Assignment> assignments = new LinkedHashMap<>();
   private Mode mode;
   private int epoch;
 

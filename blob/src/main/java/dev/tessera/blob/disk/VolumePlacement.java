@@ -15,8 +15,10 @@ import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.NodeRef;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -176,15 +178,19 @@ public final class VolumePlacement {
 
   /**
    * Returns the disk with room for {@code liveBytes} that has the most blobs of the volume already,
-   * and otherwise the one with the most room for each volume that it fills.
+   * or else one without volumes, or else the one with the most room for each volume that it fills.
    */
   private @Nullable Long selectDisk(int volumeId, long liveBytes) {
     Map<Long, Long> freeBytes = new HashMap<>();
     Map<Long, Integer> growingCounts = new HashMap<>();
+    Set<Long> usedIds = new HashSet<>();
     disks.forEach((id, disk) -> freeBytes.put(id, disk.freeBytes()));
     for (Assignment each : table.listAssignments()) {
       Volume volume = volumes.get(each.volumeId());
       DiskState disk = disks.get(each.diskId());
+      if (!each.isLost()) {
+        usedIds.add(each.diskId());
+      }
       if (!each.isLost()
           && disk != null
           && (volume == null || volume.writable() || isIncoming(each))) {
@@ -202,6 +208,7 @@ public final class VolumePlacement {
                 > Math.max(0, liveBytes - getStoredBytes.applyAsLong(id)))
         .max(
             Comparator.comparingLong(getStoredBytes)
+                .thenComparing(id -> !usedIds.contains(id))
                 .thenComparingLong(
                     id -> freeBytes.getOrDefault(id, 0L) / (1 + growingCounts.getOrDefault(id, 0))))
         .orElse(null);

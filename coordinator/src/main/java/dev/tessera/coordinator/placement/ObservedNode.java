@@ -68,6 +68,13 @@ public record ObservedNode(NodeInfo info, NodeHealth health, NodeReport report, 
     return (int) getDiskReports().stream().filter(disk -> disk.freeBytes() > 0).skip(1).count();
   }
 
+  /** Returns whether one of several disks is ready for volumes, and has none. */
+  boolean hasUnusedDisk() {
+    return getDiskReports().size() > 1
+        && getDiskReports().stream()
+            .anyMatch(disk -> disk.state() == DiskReport.State.ONLINE && disk.volumeCount() == 0);
+  }
+
   List<DiskReport> getDiskReports() {
     return report.blobs() == null ? List.of() : report.blobs().disks();
   }

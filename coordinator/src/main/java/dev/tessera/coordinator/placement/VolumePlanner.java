@@ -11,8 +11,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -331,10 +333,45 @@ final class VolumePlanner {
     while (replicaSets.size() < Math.min(missingCount, MAX_NEW_VOLUMES)) {
       replicaSets.add(NodePool.toRefs(byCount.takeReplicaSet()));
     }
+    if (replicaSets.isEmpty()) {
+      replicaSets.addAll(listVolumesForUnusedDisks(byCount));
+    }
     for (List<NodeRef> replicas : replicaSets) {
       putVolume(createVolume(++lastId, replicas));
     }
     return !replicaSets.isEmpty();
+  }
+
+  /**
+   * Returns the replicas of one new volume for each node with an unused disk, on which the node
+   * then places it. The next one waits until the node has reported all of its volumes as complete.
+   */
+  private List<List<NodeRef>> listVolumesForUnusedDisks(NodePool candidates) {
+    List<ObservedNode> nodes = hosts.stream().filter(ObservedNode::hasUnusedDisk).toList();
+    Set<Integer> waitingIds = new HashSet<>();
+    for (VolumeView volume : nodes.isEmpty() ? List.<VolumeView>of() : view.getVolumes()) {
+      if (!volume.isTargetSynced()) {
+        volume.getMembers().forEach(node -> waitingIds.add(node.getId()));
+      }
+    }
+    List<List<NodeRef>> replicaSets = new ArrayList<>();
+    for (ObservedNode node : nodes) {
+      List<ObservedNode> replicas = new ArrayList<>(List.of(node));
+      while (!waitingIds.contains(node.getId()) && replicas.size() < ClusterView.REPLICA_COUNT) {
+        ObservedNode other =
+            candidates.findLeastLoaded(each -> NodePool.isInOtherZone(each, replicas));
+        if (other == null) {
+          break;
+        }
+        replicas.add(other);
+      }
+      if (replicas.size() == ClusterView.REPLICA_COUNT) {
+        replicas.forEach(each -> waitingIds.add(each.getId()));
+        replicas.forEach(each -> candidates.addLoad(each.getId(), 1));
+        replicaSets.add(NodePool.toRefs(replicas));
+      }
+    }
+    return replicaSets;
   }
 
   /**

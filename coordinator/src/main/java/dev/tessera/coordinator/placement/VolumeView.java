@@ -88,6 +88,7 @@ final class VolumeView {
         .anyMatch(index ->
             reports[index] != null
                 && reports[index].fault() != null
+                && reports[index].fault() != StoreFault.LOST
                 && !members.get(index).isFull());
   }
 

@@ -7,6 +7,7 @@ import dev.tessera.simulation.KeyRotationSimulation;
 import dev.tessera.simulation.Scenario;
 import dev.tessera.simulation.Simulation;
 import dev.tessera.simulation.blob.ReconcilerSimulation;
+import dev.tessera.simulation.disk.DiskSimulation;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,13 +34,14 @@ final class MutatedBuild extends ClassLoader {
           Path.of("../metadata/src/main/java"),
           Path.of("../raft/src/main/java"),
           Path.of("../blob/src/main/java"),
+          Path.of("../coordinator/src/main/java/dev/tessera/coordinator/placement"),
           Path.of("../witness/src/main/java"),
           Path.of("../gateway/src/main/java/dev/tessera/gateway/metadata"),
           Path.of("../gateway/src/main/java/dev/tessera/gateway/blob"),
           Path.of("../gateway/src/main/java/dev/tessera/gateway/pool"));
   private static final Pattern COPIED_CLASS_NAMES =
       Pattern.compile(
-          "dev\\.tessera\\.(raft|blob|metadata|witness|gateway|simulation)\\.(?!mutant\\.).*");
+          "dev\\.tessera\\.(raft|blob|coordinator|metadata|witness|gateway|simulation)\\.(?!mutant\\.).*");
 
   private record Edit(Rule rule, int start, int end, String replacement) {}
 
@@ -116,6 +118,17 @@ final class MutatedBuild extends ClassLoader {
         seed,
         () ->
             loadClass(KeyRotationSimulation.class.getName())
+                .getMethod("findViolation", long.class)
+                .invoke(null, seed));
+  }
+
+  /** Like {@link #findViolation}, for the {@link DiskSimulation}. */
+  String findDiskViolation(List<Rule> removedRules, long seed) {
+    return invokeSimulation(
+        removedRules,
+        seed,
+        () ->
+            loadClass(DiskSimulation.class.getName())
                 .getMethod("findViolation", long.class)
                 .invoke(null, seed));
   }
