@@ -23,9 +23,11 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The blob service of a storage node: its disks, its RPC handlers and the work that they share. */
 public final class BlobService implements AutoCloseable {
@@ -45,6 +47,7 @@ public final class BlobService implements AutoCloseable {
   private final DiskReporter reporter;
   private final LocalBlobs localBlobs;
   private volatile BlockedSnapshots blockedSnapshots = BlockedSnapshots.NONE;
+  private volatile @Nullable BlobReport finalReport;
   private volatile LongSupplier metadataCompactionBytes = () -> 0;
 
   /** Recovers the stores of the disks, which blocks, and starts serving them. */
@@ -168,7 +171,9 @@ public final class BlobService implements AutoCloseable {
 
   /** Returns the state for a heartbeat. Callable from any thread, and does not touch a disk. */
   public BlobReport getReport() {
-    return reporter.createReport();
+    BlobReport current = reporter.createReport();
+    // Closed stores must not look like empty ones.
+    return Objects.requireNonNullElse(finalReport, current);
   }
 
   /** Like {@link #getReport}. */
@@ -191,11 +196,20 @@ public final class BlobService implements AutoCloseable {
         && services.stream().allMatch(service -> service.getStore().isDiskSlow());
   }
 
+  /**
+   * Seals and closes the stores, so that the next start reads no segment. Close the RPC server
+   * first. {@link #getLocalBlobs} stays usable.
+   */
+  public void closeDisks() {
+    finalReport = reporter.createReport();
+    scheduler.close();
+    disks.close();
+  }
+
   /** Stops the service. Close the RPC server first. */
   @Override
   public void close() {
-    scheduler.close();
-    disks.close();
+    closeDisks();
     cache.close();
   }
 }

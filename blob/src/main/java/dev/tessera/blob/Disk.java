@@ -203,7 +203,7 @@ final class Disk {
     long id = admitted.label().diskId();
     Thread.UncaughtExceptionHandler failureHandler =
         (_, failure) -> {
-          if (!isNodeDirectory() && isDiskFailure(failure)) {
+          if ((!isNodeDirectory() || stopRequest.isDone()) && isDiskFailure(failure)) {
             endRun(end, failure);
           } else {
             Futures.reportUncaught(failure);

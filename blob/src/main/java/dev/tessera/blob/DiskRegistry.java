@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * its lock only while it accesses the node's own directory. Thread-safe.
  */
 final class DiskRegistry {
-  /** The direct buffers of a store, twice. The JVM limits direct memory to the heap's size. */
+  /** Exceeds the direct buffers of a store. The JVM limits direct memory to the heap's size. */
   private static final long HEAP_BYTES_PER_DISK = 96 << 20;
 
   /** A change of a copy of the table. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's disks, and the route from a volume to its store. No lookup blocks. Thread-safe. */
 final class DiskSet {
-  /** A start or a stop waits this long for the disks other than the node's own. */
+  /** A stop waits this long for the disks, and a start for those other than the node's own. */
   private static final long MAX_WAIT_MILLIS = 10_000;
 
   /**
@@ -213,8 +213,9 @@ final class DiskSet {
   }
 
   void close() {
-    Map<Disk, CompletableFuture<Void>> stops = new HashMap<>();
-    disks.values().forEach(disk -> stops.put(disk, disk.stop()));
-    awaitDisks(stops);
+    CompletableFuture.allOf(
+            disks.values().stream().map(Disk::stop).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
   }
 }

@@ -3,7 +3,6 @@ package dev.tessera.blob.disk;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.NodeRef;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -141,9 +140,7 @@ public final class DiskTable {
   }
 
   public List<Assignment> listAssignments() {
-    return assignments.values().stream()
-        .sorted(Comparator.comparingInt(Assignment::volumeId))
-        .toList();
+    return List.copyOf(assignments.values());
   }
 
   /** Returns the number of volumes that live on a disk, unless the mode is {@link Mode#SINGLE}. */

@@ -224,6 +224,7 @@ public final class BlobLog implements AutoCloseable {
       stopped = true;
       queue.addAll(group);
       rejectQueuedRequests();
+      segments.abandonFiles();
     }
   }
 

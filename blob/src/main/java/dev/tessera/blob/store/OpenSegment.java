@@ -139,6 +139,11 @@ final class OpenSegment {
     footerLength = encoded.limit();
   }
 
+  /** Closes the file of a failed log, so that its disk can be unmounted. */
+  void abandonFile() throws IOException {
+    file.close();
+  }
+
   /** Closes the file, and returns the commit that seals it. */
   Commit closeFile() throws IOException {
     file.truncate(length + footerLength).close();

@@ -115,6 +115,17 @@ final class OpenSegments {
     }
   }
 
+  /** Closes the files that are still open, without writing to them. */
+  void abandonFiles() {
+    for (OpenSegment segment : segmentsByVolumeId.values()) {
+      try {
+        segment.abandonFile();
+      } catch (IOException failure) {
+        LOG.debug("Cannot close segmentId={}", segment.getId(), failure);
+      }
+    }
+  }
+
   /** Seals {@code segment}, without a footer if the disk has no room for that. */
   void sealSegment(OpenSegment segment) throws IOException {
     try {

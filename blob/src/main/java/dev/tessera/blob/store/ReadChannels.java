@@ -87,11 +87,11 @@ final class ReadChannels implements AutoCloseable {
 
   @Override
   public void close() {
-    try {
+    try (nullDevice) {
       for (int slot = 0; slot < SLOT_COUNT; slot++) {
         replaceSlot(slot, null);
       }
-      nullDevice.close();
+
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

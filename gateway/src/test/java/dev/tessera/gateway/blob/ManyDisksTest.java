@@ -15,6 +15,7 @@ import dev.tessera.protocol.blob.DiskRpc.DiskAction;
 import dev.tessera.protocol.cluster.Volume;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,7 +58,8 @@ class ManyDisksTest extends BlobClusterFixture {
     }
     waitUntil(() ->
         cluster.nodes.stream()
-            .allMatch(each -> each.getLiveBytes() == BlobCluster.sumLengths(contents.keySet())));
+            .allMatch(each -> each.getLiveBytes() >= BlobCluster.sumLengths(contents.keySet())));
+    awaitCompleteReplicas();
   }
 
   private Path createDirectory(FaultyNode owner, String name) throws IOException {
@@ -72,7 +74,7 @@ class ManyDisksTest extends BlobClusterFixture {
 
   /** Finds the disk by the volume's size. */
   private Path findDisk(FaultyNode owner, int volumeId) {
-    long liveBytes = BlobCluster.sumLengths(selectBlobs(volumeId).keySet());
+    long liveBytes = getVolume(owner, volumeId).liveBytes();
     return Path.of(
         owner.getReport().disks().stream()
             .filter(disk -> disk.liveBytes() == liveBytes)
@@ -122,6 +124,18 @@ class ManyDisksTest extends BlobClusterFixture {
         node, DiskRpc.CHANGE_DISK, new DiskRpc.ChangeDisk(node.ref.id(), action, disk.toString()));
   }
 
+  private static List<Path> listOpenFiles() throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path descriptor : DurableFiles.listDirectory(Path.of("/proc/self/fd"))) {
+      try {
+        files.add(Files.readSymbolicLink(descriptor));
+      } catch (NoSuchFileException _) {
+        // It has been closed meanwhile.
+      }
+    }
+    return files;
+  }
+
   private Path unmountDisk(Path disk) throws IOException {
     Path unmounted = Files.move(disk, disk.resolveSibling(disk.getFileName() + "-unmounted"));
     Files.createDirectory(disk);
@@ -156,6 +170,7 @@ class ManyDisksTest extends BlobClusterFixture {
     restoreReplica();
 
     assertThat(getDisk(node, disk).reason()).contains("Input/output error");
+    assertThat(listOpenFiles()).noneMatch(file -> file.startsWith(disk));
     assertThat(
             node.metrics
                 .get("tessera.blob.disk.faulty")
@@ -218,7 +233,7 @@ class ManyDisksTest extends BlobClusterFixture {
     Files.move(temporary, second);
 
     waitUntil(
-        () -> getDisk(node, second).liveBytes() == BlobCluster.sumLengths(selectBlobs(1).keySet()));
+        () -> getDisk(node, second).liveBytes() >= BlobCluster.sumLengths(selectBlobs(1).keySet()));
     for (int volumeId : List.of(1, 2)) {
       waitUntil(() -> {
         if (getVolume(node, volumeId).fault() == StoreFault.LOST) {
@@ -265,6 +280,12 @@ class ManyDisksTest extends BlobClusterFixture {
   void blobsOfThreeLostDisksAreReportedAndReturnWithOneOfThem() throws IOException {
     startDisks(TIMEOUT_MILLIS);
     Path disk = findDisk(node, 1);
+    // The nodes would restore small blobs from their caches.
+    for (FaultyNode each : cluster.nodes) {
+      each.stop();
+      each.start();
+    }
+    awaitCompleteReplicas();
     List<Path> unmounted = new ArrayList<>();
     for (FaultyNode each : cluster.nodes) {
       unmounted.add(unmountDisk(findDisk(each, 1)));
@@ -302,6 +323,7 @@ class ManyDisksTest extends BlobClusterFixture {
     group = new FakeGroup(cluster, client);
     node = cluster.getNode(1);
     contents.putAll(group.uploadMix(20));
+    waitUntil(() -> node.getLiveBytes() >= BlobCluster.sumLengths(contents.keySet()));
     assertThatThrownBy(() -> changeDisk(DiskAction.DRAIN, node.nodeDirectory))
         .hasMessageContaining("Add a disk first");
     assertThat(node.directory.resolveSibling("disks")).doesNotExist();
