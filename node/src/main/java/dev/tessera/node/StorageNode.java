@@ -230,7 +230,7 @@ public final class StorageNode extends NodeCommand {
     StolenTimeMeter stolenTime = new StolenTimeMeter();
     loop.scheduler().execute(() -> stolenTime.startSampling(loop.scheduler()));
     int readThreadCount = computeReadThreadCount();
-    RpcLoop bodyLoop = node.startLoop("bodies");
+    RpcLoop bodyLoop = node.startLoopWithInProcessCalls("bodies");
     BodyStore bodyStore =
         new LeaderBodyStore(
             bodyLoop.scheduler(),
