@@ -109,7 +109,8 @@ final class Clients {
       boolean mayDisconnect) {
     long callHash = simulator.nextSequence();
     WriteRequest.Invocation invocation =
-        simulator.drawBoolean(0.3) ? createAttempt(callHash, 1) : null;
+        // With erasure, the rows of calls expire before a retry would.
+        simulator.drawBoolean(0.3) && !cluster.hasErasure() ? createAttempt(callHash, 1) : null;
     connection.deliverRequest();
     CompletableFuture<MutationStatus> status =
         sendRequest(

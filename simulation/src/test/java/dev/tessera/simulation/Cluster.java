@@ -40,6 +40,7 @@ final class Cluster {
   private double proposalFailureProbability;
   private final BlobDisks blobDisks;
   private boolean hasBlobs;
+  private boolean hasErasure;
   private long fleetDelayNanos;
   private int slotCount;
   private ReadLimits readLimits;
@@ -234,7 +235,9 @@ final class Cluster {
         infos,
         List.copyOf(placements),
         fleetVolumes.isEmpty() ? List.of(volume) : fleetVolumes,
-        WireVersions.VERSION_4);
+        WireVersions.VERSION_4,
+        hasErasure ? ErasureChecker.STATE : null,
+        0);
   }
 
   private static NodeInfo describeNode(WitnessNode node, NodeInfo.Role role) {
@@ -291,6 +294,15 @@ final class Cluster {
   /** Makes the nodes that start afterwards write blobs. */
   void enableBlobs() {
     hasBlobs = true;
+  }
+
+  /** Gives the nodes that start afterwards a short erasure deadline, and exact wall clocks. */
+  void enableErasure() {
+    hasErasure = true;
+  }
+
+  boolean hasErasure() {
+    return hasErasure;
   }
 
   boolean hasBlobs() {

@@ -59,6 +59,8 @@ public enum Invariant {
   EXACT_EVENTS,
   /** A webhook whose backlog has overflowed is told of at least as many events as it has missed. */
   REPORTED_DROPS,
+  /** No row of a group names anything that was removed before the time that the group claims. */
+  ERASED_NAMES,
   /** After the faults end, requests succeed, changes finish and garbage is deleted. */
   LIVENESS,
   /** Production code throws no unexpected exception. */

@@ -118,6 +118,9 @@ public enum Scenario {
       REFILL_FROM_LAGGING_FOLLOWER,
       REFILL_AHEAD_OF_LEADER,
       PAUSE_NODE),
+  /** See {@link ErasureChecker}. */
+  ERASURE(
+      MOVE_RANGE, MOVE_RANGE, MOVE_RANGE_AND_BACK, CRASH_LEADER, DEPOSE_LEADER, RESTART_WITNESS),
   /** See {@link EventChecker}. */
   NOTIFICATIONS(
       MOVE_RANGE,
@@ -180,7 +183,10 @@ public enum Scenario {
       return List.of(scenario, CALL_PERIODS, NOTIFICATIONS);
     }
     if (scenario == OLD_EPOCHS) {
-      return List.of(scenario, TENANTS);
+      // A run of ERASURE lasts minutes of virtual time.
+      return Math.floorMod(seed, 5) == 1
+          ? List.of(scenario, TENANTS, ERASURE)
+          : List.of(scenario, TENANTS);
     }
     if (scenario == EPOCH_CHANGES) {
       return List.of(scenario, POOLED_READS);

@@ -139,13 +139,19 @@ public final class Simulation {
       cluster.enableBlobs();
       cluster.setPoolSize(simulator.drawBoolean(0.3) ? POOL_SIZE : 0);
     }
+    if (scenario == Scenario.ERASURE) {
+      cluster.enableErasure();
+    }
     cluster.start();
     for (SimulatedGroup group : cluster.getGroups()) {
       List.of(groups, versioning, writes, messages, commitFaults).forEach(group::addObserver);
       group.addObserver(new BodyChecker(cluster));
     }
     awaitConvergence();
-    DateChecker.checkAgreedTimes(cluster);
+    // That check needs clocks that differ.
+    if (!cluster.hasErasure()) {
+      DateChecker.checkAgreedTimes(cluster);
+    }
     if (scenario == Scenario.BALANCING) {
       new ReadHotspot(cluster, clients).runUntilSplit();
       workload.multiplyRate(3);
@@ -155,6 +161,10 @@ public final class Simulation {
     }
     if (scenario == Scenario.NOTIFICATIONS) {
       writes.getEvents().enableNotifications();
+    }
+    ErasureChecker erasure = new ErasureChecker(cluster, writes.getModel());
+    if (cluster.hasErasure()) {
+      erasure.start();
     }
     workload.raiseRate(FAULT_PHASE_MILLIS / 8);
     workload.start();
@@ -182,6 +192,9 @@ public final class Simulation {
     workload.stop();
     versioning.stop();
     tenants.stop();
+    if (cluster.hasErasure()) {
+      erasure.checkPasses(injector);
+    }
     awaitConvergence();
     checkService();
     if (scenario == Scenario.TENANTS) {

@@ -70,7 +70,10 @@ final class StorageNode extends WitnessNode implements RaftHost {
     SimulatedProcess process = getProcess();
     Scheduler scheduler = process.createThread();
     List<Scheduler> readThreads = List.of(process.createThread(), process.createThread());
-    InstantSource wallClock = () -> Instant.ofEpochMilli(scheduler.getMillis());
+    InstantSource wallClock =
+        () ->
+            Instant.ofEpochMilli(
+                cluster.hasErasure() ? simulator.getMillis() : scheduler.getMillis());
     Executor readExecutor = task -> simulator.drawElement(readThreads).execute(task);
     service =
         new MetadataService(

@@ -39,6 +39,13 @@ import org.jspecify.annotations.Nullable;
 public final class StoreErasure {
   private static final long POLL_MILLIS = 2_000;
 
+  /**
+   * Each attempt of an audit calls every group, so one that has to wait is repeated this rarely.
+   */
+  private static final long MAX_RETRY_MILLIS = 300_000;
+
+  private static final int RETRIES_PER_PERIOD = 32;
+
   /** An audit takes the audit period divided by this, unless the erasure is behind. */
   private static final int AUDIT_DURATION_DIVISOR = 2;
 
@@ -55,6 +62,7 @@ public final class StoreErasure {
   private volatile @Nullable List<Path> formerDirectories;
 
   private long nextChunkMillis = Long.MIN_VALUE;
+  private long nextAttemptMillis = Long.MIN_VALUE;
 
   public StoreErasure(
       Peers peers,
@@ -110,15 +118,21 @@ public final class StoreErasure {
     for (Audit audit = progress.audit();
         audit != null && isChunkDue(cluster);
         audit = progress.audit()) {
+      nextAttemptMillis =
+          peers.getMillis()
+              + Math.min(MAX_RETRY_MILLIS, cluster.computePeriodMillis() / RETRIES_PER_PERIOD);
       if (!auditChunk(audit, cluster)) {
         return;
       }
+      nextAttemptMillis = Long.MIN_VALUE;
     }
   }
 
   private boolean isChunkDue(ErasureState cluster) {
-    return peers.getMillis() >= nextChunkMillis
-        || cluster.auditedBeforeMillis() < cluster.computeCutoffMillis(wallClock.millis());
+    boolean isBehind =
+        cluster.auditedBeforeMillis() < cluster.computeCutoffMillis(wallClock.millis());
+    return peers.getMillis() >= nextAttemptMillis
+        && (isBehind || peers.getMillis() >= nextChunkMillis);
   }
 
   /** Returns false if the groups still accept references to some of the audit's generations. */

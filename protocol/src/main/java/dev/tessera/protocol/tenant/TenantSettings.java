@@ -17,7 +17,7 @@ public record TenantSettings(int depth, @Nullable Quota defaultQuota, long reten
   public static final int WIRE_VERSION = WireVersions.VERSION_4;
   public static final int MAX_DEPTH = 16;
 
-  /** Also the default. A deleted key's name is therefore gone within 30 days. */
+  /** Also the default, and the retention of the default erasure deadline. */
   public static final long MAX_RETENTION_SECONDS = 28 * 86_400;
 
   /** Returns the tenant of {@code position}, or null. */

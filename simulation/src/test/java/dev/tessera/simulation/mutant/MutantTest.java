@@ -46,6 +46,7 @@ class MutantTest {
           MoveRule.AREA,
           StateRule.AREA,
           TenantRule.AREA,
+          ErasureRule.AREA,
           EventRule.AREA,
           BlobRule.AREA);
 

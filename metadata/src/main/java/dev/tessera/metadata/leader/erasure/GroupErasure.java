@@ -209,7 +209,7 @@ public final class GroupErasure {
     if (survey.hasEarlierRows || moves.isMoving()) {
       return completedFuture(false);
     }
-    if (pass.verifiesReferences() && referenceCursor != null) {
+    if ((pass.verifiesReferences() || survey.row.hasImported()) && referenceCursor != null) {
       return pruneReferences(referenceCursor);
     }
     if (!moves.lastImports().equals(scannedImports)) {
