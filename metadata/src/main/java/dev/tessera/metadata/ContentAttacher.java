@@ -64,6 +64,6 @@ final class ContentAttacher {
     }
     attachedCounter.increment(contents.size());
     omittedCounter.increment(found.size() - contents.size());
-    return new ReadResponse(response.asOf(), response.results(), response.fromLeader(), contents);
+    return new ReadResponse(response.asOf(), response.results(), response.fromLeader(), contents, response.isBusy());
   }
 }

@@ -41,6 +41,7 @@ import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.RpcServer;
 import dev.tessera.rpc.Scheduler;
+import dev.tessera.rpc.WireVersions;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 
 /**
  * Routes a storage node's metadata requests to its replicas. Confirmations and fences are served on
@@ -58,6 +60,9 @@ public final class MetadataService {
   private static final long CHANGE_LOG_WAIT_MILLIS = 300;
   private static final long SIZE_PERIOD_MILLIS = 2_000;
 
+  /** From here, threads wait for cores, and gateways should leave no avoidable read to this node. */
+  private static final double MIN_BUSY_UTILIZATION = 0.6;
+
   private final NodeContext node;
 
   /** Names the monotonic clock of this process. */
@@ -66,6 +71,7 @@ public final class MetadataService {
   private final Counter metadataReads;
   private final ContentAttacher contents;
   private final Map<Integer, GroupReplica> replicas = new ConcurrentHashMap<>();
+  private volatile DoubleSupplier cpuUtilization = () -> 0;
 
   public MetadataService(NodeContext node) {
     this.node = node;
@@ -219,6 +225,11 @@ public final class MetadataService {
     contents.setLocalBlobs(blobs);
   }
 
+  /** Lets refills report the share of the node's cores that is not idle. It must be thread-safe. */
+  public void setCpuUtilization(DoubleSupplier utilization) {
+    cpuUtilization = utilization;
+  }
+
   public void removeReplica(int groupId) {
     GroupReplica replica = replicas.remove(groupId);
     if (replica != null) {
@@ -329,10 +340,15 @@ public final class MetadataService {
               KnownResults.omitKnownResults(results, request.knownResults());
               // In a later epoch, this replica may be a follower that is ahead of its leader.
               boolean fromLeader = isLeader && state.record().epoch() == request.epoch();
-              return new ReadResponse(state.version(), results, fromLeader);
+              return new ReadResponse(state.version(), results, fromLeader, List.of(), isBusy());
             })
         // A snapshot has a batch just before the cache does, whose readers must not go back.
         .thenCompose(response -> replica.awaitApplied(response.asOf()).thenApply(_ -> response));
+  }
+
+  private boolean isBusy() {
+    return cpuUtilization.getAsDouble() >= MIN_BUSY_UTILIZATION
+        && node.clusterMap().get().allowsWireVersion(WireVersions.VERSION_4);
   }
 
   /**

@@ -46,9 +46,15 @@ final class LostCpuMeter {
   private long[] lastTicks = new long[STEAL_INDEX + 1];
   private ProcessTicks lastProcess = new ProcessTicks(0, 0);
   private double lostShare;
+  private double utilization;
 
   int getPercent() {
     return (int) Math.round(100 * lostShare);
+  }
+
+  /** Returns the share of the cores that is not idle, whoever uses it. */
+  double getUtilization() {
+    return utilization;
   }
 
   /** Parses a list such as {@code 0-3,8}. */
@@ -77,6 +83,9 @@ final class LostCpuMeter {
             process.user() - lastProcess.user(), process.system() - lastProcess.system());
     if (cores.equals(lastCores) && Arrays.stream(deltas).sum() > 0) {
       lostShare += SMOOTHING * (computeLostShare(deltas, own) - lostShare);
+      double idleShare =
+          (double) (deltas[IDLE_INDEX] + deltas[IOWAIT_INDEX]) / Arrays.stream(deltas).sum();
+      utilization += SMOOTHING * (1 - idleShare - utilization);
     }
     lastCores = cores;
     lastTicks = ticks;

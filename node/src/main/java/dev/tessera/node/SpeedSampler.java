@@ -29,6 +29,7 @@ final class SpeedSampler {
   private final MeterRegistry meters;
   private final LostCpuMeter lostCpu = new LostCpuMeter();
   private volatile int lostCpuPercent;
+  private volatile double utilization;
   private boolean canReadCores = true;
   private int coreSetId;
   private long lastSyncCount;
@@ -49,6 +50,11 @@ final class SpeedSampler {
     return new MachineSpeed(coreSetId, lostCpuPercent, syncMicros, 0);
   }
 
+  /** Returns the share of the cores that was not idle at the last samples. Thread-safe. */
+  double getUtilization() {
+    return utilization;
+  }
+
   private void sampleCores() {
     try {
       BitSet cores = readCores();
@@ -59,6 +65,7 @@ final class SpeedSampler {
           LostCpuMeter.ProcessTicks.parseLine(
               Files.readString(PROCESS_FILE, StandardCharsets.ISO_8859_1)));
       lostCpuPercent = lostCpu.getPercent();
+      utilization = lostCpu.getUtilization();
     } catch (IOException failure) {
       // A lack of file descriptors ends again, and the next sample covers the gap.
       lostCpuPercent = 0;

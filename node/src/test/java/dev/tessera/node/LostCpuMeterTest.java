@@ -2,6 +2,7 @@ package dev.tessera.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.tessera.node.LostCpuMeter.ProcessTicks;
 import dev.tessera.protocol.cluster.MachineSpeed;
@@ -53,6 +54,9 @@ class LostCpuMeterTest {
           new ProcessTicks(second * own, 0));
     }
     assertThat(meter.getPercent()).isEqualTo(expectedPercent);
+    long busy = own + other + niced + steal;
+    assertThat(meter.getUtilization())
+        .isCloseTo((double) busy / Math.max(1, busy + idle), within(0.01));
   }
 
   /** The first case is a busy storage node of a fleet whose network runs in another process. */

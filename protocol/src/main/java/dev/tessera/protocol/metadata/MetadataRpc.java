@@ -119,9 +119,14 @@ public final class MetadataRpc {
    * @param fromLeader whether the replica led the requested epoch when the request arrived, and the
    *     snapshot is of that epoch
    * @param contents those of the requested blobs that the node has, ascending by index
+   * @param isBusy whether the node has little idle CPU time; false before wire version 4
    */
   public record ReadResponse(
-      long asOf, List<QueryResult> results, boolean fromLeader, List<ContentResult> contents) {
+      long asOf, List<QueryResult> results, boolean fromLeader, List<ContentResult> contents, boolean isBusy) {
+    public ReadResponse(long asOf, List<QueryResult> results, boolean fromLeader, List<ContentResult> contents) {
+      this(asOf, results, fromLeader, contents, false);
+    }
+
     public ReadResponse(long asOf, List<QueryResult> results, boolean fromLeader) {
       this(asOf, results, fromLeader, List.of());
     }

@@ -268,6 +268,7 @@ final class EpochChannel {
   /** Returns the readers whose results did not fit {@code response}. */
   private List<EpochReader> distributeEntries(
       QueryBatch<EpochReader> batch, ReadResponse response) {
+    benefit.recordResponse(response);
     boolean fromLeader = response.fromLeader();
     if (fromLeader) {
       observeCommit(response.asOf());

@@ -1,5 +1,6 @@
 package dev.tessera.gateway.metadata.read;
 
+import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
 import dev.tessera.rpc.batch.BatchLoop;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,6 +12,9 @@ final class RefillBenefit {
   /** Storage then serves at most four times the refills that validations would have left. */
   private static final double MIN_STALE_SHARE =
       Double.parseDouble(System.getProperty("tessera.minStaleShare", "0.25"));
+
+  /** The same for a busy group, which then serves at most a third more refills of such entries. */
+  private static final double MIN_BUSY_STALE_SHARE = Double.parseDouble(System.getProperty("tessera.minBusyStaleShare", "0.75"));
 
   private static final int SAMPLE_COUNT = 8;
 
@@ -32,6 +36,9 @@ final class RefillBenefit {
   private final Latency validations = new Latency();
   private final Latency refills = new Latency();
 
+  /** A moving average over the refills. The first reads of an epoch assume a busy group. */
+  private volatile double busyShare = 1;
+
   RefillBenefit(BatchLoop loop) {
     this.loop = loop;
   }
@@ -44,17 +51,23 @@ final class RefillBenefit {
     refills.measureCall(call);
   }
 
+  /** A follower's response counts as busy: it serves only beside a slow leader, and at more cost. */
+  void recordResponse(ReadResponse response) {
+    double oldShare = busyShare;
+    int sample = response.isBusy() || !response.fromLeader() ? 1 : 0;
+    busyShare = oldShare + (sample - oldShare) / SAMPLE_COUNT;
+  }
+
   /**
    * Validating takes V + {@code staleShare} R, and refilling takes R. So the entries return to the
    * witness when the group's replicas start to queue.
    */
   boolean prefersRefill(double staleShare) {
-    if (staleShare < MIN_STALE_SHARE) {
+    if (staleShare < Math.max(MIN_STALE_SHARE, busyShare > 0.5 ? MIN_BUSY_STALE_SHARE : 0)) {
       return false;
     }
     double flushWaitNanos = loop.getDelayNanos() / 2.0;
-    return MIN_STALE_SHARE == 0
-        || (1 - staleShare) * (flushWaitNanos + refills.meanNanos)
+    return (1 - staleShare) * (flushWaitNanos + refills.meanNanos)
             <= flushWaitNanos + validations.meanNanos;
   }
 }

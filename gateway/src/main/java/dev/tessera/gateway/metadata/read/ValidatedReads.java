@@ -147,6 +147,7 @@ public final class ValidatedReads {
     private boolean isPredicted;
 
     private byte history;
+    private long cachedAsOf;
     private boolean validatesFirst;
     private boolean hasRecentWrite;
     private boolean confirmed;
@@ -173,6 +174,7 @@ public final class ValidatedReads {
       isPredicted = summary != null && !lacksBlob(summary.result());
       if (summary != null && isPredicted) {
         history = summary.history();
+        cachedAsOf = summary.asOf();
         knownDigest = channel.canRefillConditionally() ? summary.digest() : null;
         validatesFirst =
             knownDigest == null || !channel.prefersRefill(predictor.getStaleShare(query, history));
@@ -242,6 +244,9 @@ public final class ValidatedReads {
               ? response.highWatermark()
               : response.appliedVersion();
       hasRecentWrite = marker >= response.appliedVersion();
+      if (validatesFirst && marker > cachedAsOf && query instanceof Query.Point) {
+        knownDigest = null; // The key has changed, so the replica would hash its record in vain.
+      }
       checkEntry();
     }
 

@@ -44,6 +44,7 @@ class ConditionalRefillTest extends MockGroup {
   private long refillMillis = 1;
   private Query currentQuery = BUSY_QUERY;
   private Runnable onRefill = () -> {};
+  private boolean isBusy;
   private int sentResultCount;
 
   @BeforeEach
@@ -93,6 +94,17 @@ class ConditionalRefillTest extends MockGroup {
     int writeCount = readBusyKey(/* writeProbability= */ 0.5);
 
     assertThat(refillCounts.get(BUSY_QUERY)).isLessThan(writeCount + READ_COUNT / 30);
+  }
+
+  @Test
+  void sparesABusyLeaderUnlessTheEntryIsAlmostAlwaysStale() {
+    isBusy = true;
+    int writeCount = readBusyKey(/* writeProbability= */ 0.5);
+    assertThat(refillCounts.get(BUSY_QUERY)).isLessThan(writeCount + READ_COUNT / 30);
+
+    int earlierCount = countSecondRoundTrips();
+    readBusyKey(/* writeProbability= */ 1);
+    assertThat(countSecondRoundTrips() - earlierCount).isLessThan(READ_COUNT / 10);
   }
 
   @Test
@@ -165,7 +177,7 @@ class ConditionalRefillTest extends MockGroup {
       KnownResults.omitKnownResults(results, read.knownResults());
       sentResultCount += results.getFirst() instanceof QueryResult.Unchanged ? 0 : 1;
       scheduler.schedule(
-          refillMillis, () -> response.complete(new ReadResponse(version, results, true)));
+          refillMillis, () -> response.complete(new ReadResponse(version, results, true, List.of(), isBusy)));
     } else {
       long[] markers = {writeVersions.getOrDefault(currentQuery, 0L)};
       scheduler.schedule(
