@@ -64,6 +64,7 @@ final class ContentAttacher {
     }
     attachedCounter.increment(contents.size());
     omittedCounter.increment(found.size() - contents.size());
-    return new ReadResponse(response.asOf(), response.results(), response.fromLeader(), contents, response.isBusy());
+    return new ReadResponse(
+        response.asOf(), response.results(), response.fromLeader(), contents, response.isBusy());
   }
 }

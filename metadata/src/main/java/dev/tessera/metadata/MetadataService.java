@@ -60,7 +60,9 @@ public final class MetadataService {
   private static final long CHANGE_LOG_WAIT_MILLIS = 300;
   private static final long SIZE_PERIOD_MILLIS = 2_000;
 
-  /** From here, threads wait for cores, and gateways should leave no avoidable read to this node. */
+  /**
+   * From here, threads wait for cores, and gateways should leave no avoidable read to this node.
+   */
   private static final double MIN_BUSY_UTILIZATION = 0.6;
 
   private final NodeContext node;

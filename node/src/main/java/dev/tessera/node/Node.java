@@ -79,6 +79,7 @@ final class Node {
   private final NettyRpcServer server;
   private final HeartbeatDetector detector;
   private volatile @Nullable NodeIdentity diskIdentity;
+  private volatile @Nullable SpeedSampler speedSampler;
 
   Node(Description description, ClusterCredentials credentials, int serverThreadCount)
       throws IOException {
@@ -242,7 +243,9 @@ final class Node {
                     credentials.getKeys().listFingerprints())));
     client.addListener(Runnable::run, this::followWireVersion);
     if (info.role() == NodeInfo.Role.STORAGE || info.role() == NodeInfo.Role.WITNESS) {
-      client.reportSpeed(new SpeedSampler(meters)::sampleSpeed);
+      SpeedSampler sampler = new SpeedSampler(meters);
+      speedSampler = sampler;
+      client.reportSpeed(sampler::sampleSpeed);
     }
     NodeIdentity identity = diskIdentity;
     if (identity == null) {
@@ -252,6 +255,12 @@ final class Node {
       client.reportReadiness(() -> getAwaitedAddresses().isEmpty());
     }
     return client;
+  }
+
+  /** Returns the share of a storage node's or witness's cores that is not idle, or 0 if unknown. */
+  double getCpuUtilization() {
+    SpeedSampler sampler = speedSampler;
+    return sampler == null ? 0 : sampler.getUtilization();
   }
 
   /** Rejects the peers, or stops this node, if they cannot read the cluster's messages. */

@@ -259,6 +259,7 @@ public final class StorageNode extends NodeCommand {
                 new HttpWebhookClient(coordinator::findWebhook, HttpWebhookClient.DEFAULT_TIMEOUT),
                 coordinator.createBucketRegistry(loop.scheduler())::listBuckets));
     localBlobs.thenAccept(metadata::setLocalBlobs);
+    metadata.setCpuUtilization(node::getCpuUtilization);
     EventDelivery.registerMetrics(node.getMeters());
     metadata.start(node.getServer());
     tasks.setMetadata(metadata);

@@ -122,8 +122,13 @@ public final class MetadataRpc {
    * @param isBusy whether the node has little idle CPU time; false before wire version 4
    */
   public record ReadResponse(
-      long asOf, List<QueryResult> results, boolean fromLeader, List<ContentResult> contents, boolean isBusy) {
-    public ReadResponse(long asOf, List<QueryResult> results, boolean fromLeader, List<ContentResult> contents) {
+      long asOf,
+      List<QueryResult> results,
+      boolean fromLeader,
+      List<ContentResult> contents,
+      boolean isBusy) {
+    public ReadResponse(
+        long asOf, List<QueryResult> results, boolean fromLeader, List<ContentResult> contents) {
       this(asOf, results, fromLeader, contents, false);
     }
 

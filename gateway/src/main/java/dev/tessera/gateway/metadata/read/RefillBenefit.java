@@ -14,7 +14,8 @@ final class RefillBenefit {
       Double.parseDouble(System.getProperty("tessera.minStaleShare", "0.25"));
 
   /** The same for a busy group, which then serves at most a third more refills of such entries. */
-  private static final double MIN_BUSY_STALE_SHARE = Double.parseDouble(System.getProperty("tessera.minBusyStaleShare", "0.75"));
+  private static final double MIN_BUSY_STALE_SHARE =
+      Double.parseDouble(System.getProperty("tessera.minBusyStaleShare", "0.75"));
 
   private static final int SAMPLE_COUNT = 8;
 
@@ -51,7 +52,9 @@ final class RefillBenefit {
     refills.measureCall(call);
   }
 
-  /** A follower's response counts as busy: it serves only beside a slow leader, and at more cost. */
+  /**
+   * A follower's response counts as busy: it serves only beside a slow leader, and at more cost.
+   */
   void recordResponse(ReadResponse response) {
     double oldShare = busyShare;
     int sample = response.isBusy() || !response.fromLeader() ? 1 : 0;
@@ -68,6 +71,6 @@ final class RefillBenefit {
     }
     double flushWaitNanos = loop.getDelayNanos() / 2.0;
     return (1 - staleShare) * (flushWaitNanos + refills.meanNanos)
-            <= flushWaitNanos + validations.meanNanos;
+        <= flushWaitNanos + validations.meanNanos;
   }
 }

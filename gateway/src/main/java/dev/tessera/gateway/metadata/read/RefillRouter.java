@@ -29,7 +29,8 @@ final class RefillRouter {
   private static final long ADJUSTMENT_PERIOD_NANOS = 50_000_000;
 
   /** A replica is slow above this multiple of another's latency, plus the margin. */
-  private static final double SLOW_RATIO = Double.parseDouble(System.getProperty("tessera.slowLeaderRatio", "1.5"));
+  private static final double SLOW_RATIO =
+      Double.parseDouble(System.getProperty("tessera.slowLeaderRatio", "1.5"));
 
   private static final double SLOW_MARGIN_NANOS = 4e6;
   private static final int SAMPLE_COUNT = 8;

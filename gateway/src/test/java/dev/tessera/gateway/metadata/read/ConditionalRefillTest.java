@@ -177,7 +177,8 @@ class ConditionalRefillTest extends MockGroup {
       KnownResults.omitKnownResults(results, read.knownResults());
       sentResultCount += results.getFirst() instanceof QueryResult.Unchanged ? 0 : 1;
       scheduler.schedule(
-          refillMillis, () -> response.complete(new ReadResponse(version, results, true, List.of(), isBusy)));
+          refillMillis,
+          () -> response.complete(new ReadResponse(version, results, true, List.of(), isBusy)));
     } else {
       long[] markers = {writeVersions.getOrDefault(currentQuery, 0L)};
       scheduler.schedule(
