@@ -164,7 +164,7 @@ final class Disk {
         FileChannel.open(
             directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       lockDirectory(lockFile);
-      if (admitted.isOldCopy()) {
+      if (admitted.hasOtherAge() && layout.settings().separatesIndexes()) {
         layout.prepareIndex(directory, admitted.label().diskId(), /* isStale= */ true);
       }
       admitted.label().replaceFile(directory);

@@ -75,7 +75,11 @@ record DiskChanges(DiskSet disks, DiskSupervisor supervisor, DiskReporter report
     }
     Disk opening = disk != null ? disk : disks.createDisk(directory);
     try {
-      awaitOperation(disk != null ? disk.requestOpening(intent) : opening.start(intent));
+      if (!awaitOperation(disk != null ? disk.requestOpening(intent) : opening.start(intent))
+          && opening.getGeneration() == 0
+          && !opening.isNodeDirectory()) {
+        throw createRejection("it has not responded for " + MAX_WAIT_SECONDS + " s");
+      }
     } catch (RpcException rejection) {
       if (disk == null) {
         var _ = disks.removeDisk(opening);

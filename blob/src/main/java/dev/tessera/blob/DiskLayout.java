@@ -12,6 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +23,7 @@ import org.slf4j.LoggerFactory;
 record DiskLayout(DiskSettings settings, int nodeId) {
   private static final RecordFormat<DiskTable.Stored> TABLE_FORMAT =
       new RecordFormat<>(1, Codec.of(DiskTable.Stored.class));
+  private static final Pattern STORE_NAME = Pattern.compile("blobs(?:-([0-9a-f]{1,16}))?");
   private static final Logger LOG = LoggerFactory.getLogger(DiskLayout.class);
 
   /** Returns the parent of all data of this node ID in {@code directory}. */
@@ -53,12 +57,39 @@ record DiskLayout(DiskSettings settings, int nodeId) {
     return Files.isDirectory(getStore(directory, DiskTable.FIRST_DISK_ID).resolve("segments"));
   }
 
-  /** Returns the label of {@code directory}, unless it names an ID that this node has given up. */
+  /**
+   * Returns the label of {@code directory}, unless it names an ID that this node has given up. A
+   * store of this node without an intact label has generation 0, and so counts as an old copy.
+   */
   @Nullable DiskLabel readLabel(Path directory) throws IOException {
-    DiskLabel label = DiskLabel.readFrom(directory);
-    return label != null && label.nodeId() != nodeId && isOwnData("node-" + label.nodeId())
-        ? null
-        : label;
+    DiskLabel label;
+    try {
+      label = DiskLabel.readFrom(directory);
+    } catch (CorruptDataException corruption) {
+      return findUnlabeledStore(directory).orElseThrow(() -> corruption);
+    }
+    if (label == null) {
+      return hasFirstStore(directory) ? null : findUnlabeledStore(directory).orElse(null);
+    }
+    return label.nodeId() != nodeId && isOwnData("node-" + label.nodeId()) ? null : label;
+  }
+
+  private Optional<DiskLabel> findUnlabeledStore(Path directory) throws IOException {
+    if (Files.notExists(getNodeData(directory))) {
+      return Optional.empty();
+    }
+    return DurableFiles.listDirectory(getNodeData(directory)).stream()
+        .filter(store -> Files.isDirectory(store.resolve("segments")))
+        .map(store -> STORE_NAME.matcher(store.getFileName().toString()))
+        .filter(Matcher::matches)
+        .map(name ->
+            new DiskLabel(
+                nodeId,
+                name.group(1) == null
+                    ? DiskTable.FIRST_DISK_ID
+                    : Long.parseUnsignedLong(name.group(1), 16),
+                0))
+        .findFirst();
   }
 
   private boolean isOwnData(String name) {

@@ -10,6 +10,7 @@ import dev.tessera.blob.disk.DiskTable.Entry;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.node.VolumeOwnership;
 import dev.tessera.blob.node.VolumeOwnership.Owner;
+import dev.tessera.disk.store.CommonOptions;
 import dev.tessera.protocol.blob.DiskReport.State;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.rpc.WireVersions;
@@ -178,6 +179,7 @@ final class DiskRegistry {
                       new SecureRandom())
                   .admitDisk(content, intent));
       devicesByDiskId.put(result.label().diskId(), device);
+      CommonOptions.reserveThreads(devicesByDiskId.size());
       return result;
     }
   }

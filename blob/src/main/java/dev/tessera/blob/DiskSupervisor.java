@@ -66,6 +66,9 @@ final class DiskSupervisor {
     measureFaults();
     long mapVersion = peers.getMap().version();
     boolean recordsProgress = ++stepCount % STEPS_PER_RECORD == 0;
+    if (recordsProgress) {
+      probeSlowDisks();
+    }
     editPlacement((table, placement) -> {
       placement.placeVolumes();
       if (recordsProgress) {
@@ -74,6 +77,15 @@ final class DiskSupervisor {
       }
     });
     placedMapVersion = mapVersion;
+  }
+
+  /** An avoided disk gets no commits, and only a fast one ends its state. */
+  private void probeSlowDisks() {
+    for (DiskSet.Route route : disks.getRoutes().values()) {
+      if (route.isAvoided() && !route.isBypassed()) {
+        var _ = route.service().getStore().getWriteLog(/* small= */ true).appendEntries(List.of());
+      }
+    }
   }
 
   /** Returns the version of the newest map whose volumes have had a chance to get a disk. */

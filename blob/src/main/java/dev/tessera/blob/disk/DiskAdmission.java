@@ -47,9 +47,13 @@ public record DiskAdmission(
    * An admitted disk.
    *
    * @param label to be written, and then recorded in the table, before the store opens
-   * @param isOldCopy whether an index on another disk is newer than the segments
+   * @param hasOtherAge whether the disk is older or newer than the table, and so than an index that
+   *     is stored with the table
    */
-  public record Result(DiskLabel label, boolean isOldCopy) {}
+  public record Result(DiskLabel label, boolean hasOtherAge) {}
+
+  /** The table records a generation within a second or two. */
+  private static final long MAX_UNRECORDED_GENERATIONS = 30;
 
   public Result admitDisk(Content content, Intent intent) throws DiskRefusal {
     DiskLabel label = content.label();
@@ -77,6 +81,10 @@ public record DiskAdmission(
           (isRemoved ? "it has a removed disk" : "it has an old copy of a disk")
               + ". Mount the current disk, or run 'tessera disk add' to use this one");
     }
+    boolean isNewer =
+        entry != null
+            && entry.generation() > 0
+            && generation > entry.generation() + MAX_UNRECORDED_GENERATIONS;
     if (isOldCopy) {
       table.releaseVolumes(id, map);
       entry = requireNonNull(entry).withGeneration(0);
@@ -86,7 +94,8 @@ public record DiskAdmission(
       entry = new Entry(id, content.directory(), 0, Status.ACTIVE, content.isAdded());
     }
     moveDisk(entry, content);
-    return new Result(new DiskLabel(nodeId, id, table.allocateGeneration(generation)), isOldCopy);
+    return new Result(
+        new DiskLabel(nodeId, id, table.allocateGeneration(generation)), isOldCopy || isNewer);
   }
 
   private Result admitEmptyDirectory(Content content, Intent intent) throws DiskRefusal {

@@ -1,11 +1,15 @@
 package dev.tessera.disk.store;
 
+import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
+import org.rocksdb.RocksDB;
 
 /** The RocksDB options that the replicated stores and the blob index have in common. */
 public final class CommonOptions {
@@ -21,6 +25,18 @@ public final class CommonOptions {
   /** Returns options that the caller closes. */
   public static Options createOptions(Cache blockCache, long memtableBytes) {
     return configureOptions(new Options(), blockCache, memtableBytes);
+  }
+
+  /**
+   * All instances of a process share RocksDB's threads. This adds a flush and a compaction thread
+   * for each of {@code diskCount} disks, so that those of a hung disk are missed by no other.
+   */
+  public static void reserveThreads(int diskCount) {
+    RocksDB.loadLibrary();
+    for (Priority priority : List.of(Priority.HIGH, Priority.LOW)) {
+      Env.getDefault()
+          .incBackgroundThreadsIfNeeded(StoreOptions.BACKGROUND_JOBS + diskCount, priority);
+    }
   }
 
   static Options configureOptions(Options options, Cache blockCache, long memtableBytes) {

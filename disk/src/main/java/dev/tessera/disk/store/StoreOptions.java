@@ -26,7 +26,7 @@ public final class StoreOptions implements AutoCloseable {
   /** An insertion into a small memtable misses the CPU's caches less often. */
   private static final int MEMTABLES_PER_FLUSH = 4;
 
-  private static final int BACKGROUND_JOBS = 4;
+  static final int BACKGROUND_JOBS = 4;
   private static final long AUTOMATIC_ENTRY_CHARGE = 0;
   private static final int AUTOMATIC_SHARD_BITS = -1;
 

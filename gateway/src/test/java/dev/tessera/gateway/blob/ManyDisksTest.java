@@ -3,7 +3,9 @@ package dev.tessera.gateway.blob;
 import static dev.tessera.gateway.blob.BlobCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import dev.tessera.blob.disk.DiskLabel;
 import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobReport.StoreFault;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -203,6 +206,8 @@ class ManyDisksTest extends BlobClusterFixture {
     } finally {
       recovery.countDown();
     }
+    // Without probes, the state would last for a minute.
+    await().atMost(Duration.ofSeconds(30)).until(() -> getDisk(node, disk).state() == State.ONLINE);
   }
 
   @Test
@@ -345,6 +350,43 @@ class ManyDisksTest extends BlobClusterFixture {
     assertThat(node.getReport().disks())
         .extracting(DiskReport::directory)
         .containsExactly(added.toString());
+    cluster.assertStoredOn(node, contents);
+  }
+
+  @Test
+  void diskWithoutItsLabelCountsAsAnOldCopy() throws IOException {
+    startDisks(BlobCluster.NEVER_MILLIS);
+    Path disk = findDisk(node, 1);
+    Files.delete(disk.resolve(DiskLabel.FILE_NAME));
+    waitUntil(() -> getDisk(node, disk).reason().contains("old copy"));
+
+    changeDisk(DiskAction.ADD, disk);
+    restoreReplica();
+
+    assertThat(node.getReport().repairedBytes()).isZero();
+  }
+
+  @Test
+  void oldCopyOfTheIndexesIsRebuiltFromTheNewerDisks() throws IOException {
+    startDisks(BlobCluster.NEVER_MILLIS);
+    node.stop();
+    Path copy = Files.createDirectory(directory.resolve("copy"));
+    PathUtils.copyDirectory(node.nodeDirectory, copy);
+    node.start();
+    awaitCompleteReplicas();
+    node.stop();
+    DurableFiles.deleteDirectory(node.nodeDirectory);
+    Files.move(copy, node.nodeDirectory);
+    List<Path> markers = new ArrayList<>();
+    for (Path store : DurableFiles.listDirectory(node.directory.getParent())) {
+      if (Files.exists(store.resolve("index"))) {
+        markers.add(Files.createFile(store.resolve("index").resolve("marker")));
+      }
+    }
+    node.start();
+
+    awaitCompleteReplicas();
+    assertThat(markers).hasSize(2).noneMatch(Files::exists);
     cluster.assertStoredOn(node, contents);
   }
 
