@@ -287,8 +287,7 @@ final class VolumePlanner {
         pool.findMoveTarget(
             source,
             getWeight(volume),
-            node ->
-                isSignificantMove(source, node)
+            node -> !node.info().slow() && isSignificantMove(source, node)
                     && canReceive(node, volume, target, MAX_BALANCING_COPIES_PER_NODE));
     if (incoming != null) {
       target.add(incoming);
