@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The decision that a node is slow, from noisy reports to the map that a gateway has. */
 class SlowNodeTest {
@@ -47,6 +48,7 @@ class SlowNodeTest {
   private SimulatedCluster cluster;
   private Random random;
   private boolean sharesCores;
+  private NodeRef idleNode;
   private final Map<String, Integer> lostPercents = new HashMap<>();
   private final Map<String, Long> syncMicros = new HashMap<>();
 
@@ -173,12 +175,31 @@ class SlowNodeTest {
   }
 
   @Test
-  void relievesOnlyTheSlowestOfTooManyNodes() {
+  void marksOnlyTheSlowestNodeOfACell() {
     startCluster(1);
-    setSlowdown("storage1", Cause.CPU, 1);
-    setSlowdown("storage2", Cause.CPU, 1.5);
+    List<NodeRef> cell = getMap().groups().getFirst().replicas();
+    setSlowdown(cell.get(0).address(), Cause.CPU, 1);
     cluster.network.runFor(30_000);
-    assertThat(listSlowNames()).hasSize(1);
+    setSlowdown(cell.get(1).address(), Cause.CPU, 1);
+    assertThat(countPlacementChanges(60_000)).isZero();
+
+    setSlowdown(cell.get(1).address(), Cause.CPU, 1.6);
+    cluster.network.runFor(DETECTION_MILLIS);
+    assertThat(listSlowNames()).containsExactly(cell.get(1).address());
+    assertThat(listLeaderAddresses())
+        .doesNotContain(cell.get(1).address())
+        .contains(cell.get(0).address());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void givesTheLeadershipToTheReplicaWithMoreIdleCores(int idleIndex) {
+    startCluster(1);
+    List<NodeRef> cell = getMap().groups().getFirst().replicas();
+    idleNode = cell.get(idleIndex);
+    setSlowdown(cell.getFirst().address(), Cause.CPU, 1);
+    cluster.network.runFor(DETECTION_MILLIS);
+    assertThat(getMap().groups().getFirst().replicas().getFirst()).isEqualTo(idleNode);
   }
 
   /** The machine is slow only while it has load, which is the worst case for flapping. */
@@ -266,7 +287,8 @@ class SlowNodeTest {
         node.address().startsWith("witness")
             ? 0
             : syncMicros.getOrDefault(node.address(), 0L) + random.nextLong(1_000, 3_000),
-        0);
+        0,
+        node.equals(idleNode) ? 400 : 50);
   }
 
   private int countPlacementChanges(long durationMillis) {

@@ -57,6 +57,10 @@ final class LostCpuMeter {
     return utilization;
   }
 
+  int getIdleCorePercent() {
+    return (int) Math.round(100 * (1 - utilization) * lastCores.cardinality());
+  }
+
   /** Parses a list such as {@code 0-3,8}. */
   static BitSet parseCores(String coreList) {
     BitSet cores = new BitSet();

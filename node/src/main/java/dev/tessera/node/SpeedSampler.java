@@ -47,7 +47,7 @@ final class SpeedSampler {
       sampleCores();
     }
     sampleSyncs();
-    return new MachineSpeed(coreSetId, lostCpuPercent, syncMicros, 0);
+    return new MachineSpeed(coreSetId, lostCpuPercent, syncMicros, 0, lostCpu.getIdleCorePercent());
   }
 
   /** Returns the share of the cores that was not idle at the last samples. Thread-safe. */

@@ -2,6 +2,7 @@ package dev.tessera.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.offset;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tessera.node.LostCpuMeter.ProcessTicks;
@@ -52,6 +53,9 @@ class LostCpuMeterTest {
               "intr 1 2"),
           CORES,
           new ProcessTicks(second * own, 0));
+    }
+    if (own > 0) {
+      assertThat((double) meter.getIdleCorePercent()).isCloseTo(idle / 4.0, offset(0.6));
     }
     assertThat(meter.getPercent()).isEqualTo(expectedPercent);
     long busy = own + other + niced + steal;

@@ -99,7 +99,8 @@ final class SimulatedCoordinator {
       info = info.withSlow(previous != null && previous.info().slow());
       NodeReport report =
           new NodeReport(node.getMetadataService().describeGroups(), null)
-              .withSpeed(new MachineSpeed(self.id(), lostCpuPercents.getOrDefault(self, 0), 0, 0));
+              .withSpeed(
+                  new MachineSpeed(self.id(), lostCpuPercents.getOrDefault(self, 0), 0, 0, 0));
       observations.put(
           self, new ObservedNode(info, live ? NodeHealth.LIVE : NodeHealth.DOWN, report, 0));
     }

@@ -302,8 +302,10 @@ final class GroupPlanner {
     boolean isLeaderSlow = nodes.getFirst().info().slow();
     nodes.stream()
         .filter(node -> node.isAvailable() && !node.info().slow())
+        .min(
+            Comparator.comparingInt((ObservedNode node) -> getLeaderCount(node.info().ref()))
+                .thenComparingInt(node -> -node.getIdleCorePercent()))
         .map(node -> node.info().ref())
-        .min(Comparator.comparingInt(this::getLeaderCount))
         .filter(leader -> isLeaderSlow || getLeaderCount(leader) + 1 < getLeaderCount(current))
         .ifPresent(leader -> {
           List<NodeRef> replicas = new ArrayList<>(group.replicas());

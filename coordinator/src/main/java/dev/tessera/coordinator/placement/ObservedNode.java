@@ -54,6 +54,10 @@ public record ObservedNode(NodeInfo info, NodeHealth health, NodeReport report, 
         || (report.metadataDisk() != null && report.metadataDisk().freeBytes() == 0);
   }
 
+  int getIdleCorePercent() {
+    return report.speed() == null ? 0 : report.speed().idleCorePercent();
+  }
+
   long getFreeBytes() {
     return report.blobs() == null ? 0 : report.blobs().freeBytes();
   }

@@ -287,7 +287,9 @@ final class VolumePlanner {
         pool.findMoveTarget(
             source,
             getWeight(volume),
-            node -> !node.info().slow() && isSignificantMove(source, node)
+            node ->
+                !node.info().slow()
+                    && isSignificantMove(source, node)
                     && canReceive(node, volume, target, MAX_BALANCING_COPIES_PER_NODE));
     if (incoming != null) {
       target.add(incoming);

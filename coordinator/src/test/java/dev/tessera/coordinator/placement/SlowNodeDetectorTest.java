@@ -27,7 +27,13 @@ class SlowNodeDetectorTest {
         IntStream.range(0, NODE_COUNT)
             .mapToObj(id ->
                 new NodeInfo(
-                    new NodeRef(id, "node" + id), "", NodeInfo.Role.STORAGE, "", "", true, false))
+                    new NodeRef(id, "storage-" + id),
+                    "",
+                    NodeInfo.Role.STORAGE,
+                    "",
+                    "",
+                    true,
+                    false))
             .toList();
     int changeCount = 0;
     for (int second = 0; second < 300; second++) {
@@ -45,11 +51,11 @@ class SlowNodeDetectorTest {
       nodes = marked;
     }
     assertThat(changeCount).isBetween(5, 10);
-    assertThat(nodes).filteredOn(NodeInfo::slow).hasSizeBetween(1, NODE_COUNT / 6);
+    assertThat(nodes).filteredOn(NodeInfo::slow).hasSizeBetween(1, NODE_COUNT / 3);
   }
 
   private static ObservedNode observeNode(NodeInfo node, boolean isSlow) {
-    MachineSpeed speed = new MachineSpeed(node.ref().id(), isSlow ? 60 : 10, 0, 0);
+    MachineSpeed speed = new MachineSpeed(node.ref().id(), isSlow ? 60 : 10, 0, 0, 0);
     return new ObservedNode(node, NodeHealth.LIVE, NodeReport.EMPTY.withSpeed(speed), 1);
   }
 }

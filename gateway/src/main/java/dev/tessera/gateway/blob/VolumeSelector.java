@@ -242,11 +242,12 @@ final class VolumeSelector {
     return volume.membershipVersion() <= rejectedMembershipVersions.getOrDefault(volume.id(), -1);
   }
 
+  /** Ignores the slow marks of the map, because a blob outside its cell costs every later read. */
   private boolean areResponsive(List<NodeRef> nodes) {
     for (NodeRef node : nodes) {
       if (health.getState(node) != PeerState.HEALTHY
           || health.getLatencies().isSlow(node)
-          || directory.getIndex().isReportedDeadOrSlow(node)) {
+          || directory.getIndex().isReportedDead(node)) {
         return false;
       }
     }

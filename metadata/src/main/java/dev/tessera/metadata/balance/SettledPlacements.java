@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
  * back loses its cached entries and the locality of its blobs (journal/slow-nodes.md).
  */
 public final class SettledPlacements {
-  static final long SETTLING_MILLIS = 60_000;
+  static final long SETTLING_MILLIS = 600_000;
 
   /** A placement, and the last time at which it was the map's. */
   private record Settled(GroupPlacement placement, long millis) {}
