@@ -216,7 +216,7 @@ class BrowserRequestTest extends EncryptionFixture {
         signFields(expirationYear, condition, extraFields), "filename=\"a;b.png\"", content);
   }
 
-  private static String createFileForm(String fileParameters, String content) throws Exception {
+  static String createFileForm(String fileParameters, String content) throws Exception {
     return encodeForm(
         signFields("2099", "{\"bucket\":\"photos\"}", Map.of()), fileParameters, content);
   }

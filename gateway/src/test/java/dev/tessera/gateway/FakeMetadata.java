@@ -117,7 +117,7 @@ final class FakeMetadata {
   /** The amount by which the replicas' clocks are ahead of the gateway's. */
   volatile long clockOffsetMillis;
 
-  private final GroupStateMachine machine =
+  final GroupStateMachine machine =
       new GroupStateMachine(new IgnoredEvents(), new ObjectRowCache(64 << 10, Arena.ofAuto()));
   private long logIndex;
 

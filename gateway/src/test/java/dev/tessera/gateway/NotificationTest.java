@@ -3,9 +3,14 @@ package dev.tessera.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessera.metadata.state.event.EventRows;
+import dev.tessera.metadata.state.event.Outbox;
 import dev.tessera.protocol.cluster.AccessKey;
 import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.AccessKey.Permission;
+import dev.tessera.protocol.notification.EventBatch;
+import dev.tessera.protocol.notification.EventType;
+import dev.tessera.protocol.notification.ObjectEvent;
 import dev.tessera.rpc.WireVersions;
 import java.io.IOException;
 import java.util.List;
@@ -121,6 +126,31 @@ class NotificationTest extends GatewayFixture {
                   request -> request.bucket(BUCKET).notificationConfiguration(_ -> {})))
           .hasMessageContaining("action=PutBucketNotification");
     }
+  }
+
+  @Test
+  void namesTheOperationOfEachNewObject() throws Exception {
+    assertThat(putRules(CREATED)).isEqualTo("200");
+
+    put("put", "content");
+    s3.copyObject(request ->
+        request
+            .sourceBucket(BUCKET)
+            .sourceKey("put")
+            .destinationBucket(BUCKET)
+            .destinationKey("copy"));
+    assertThat(send(BrowserRequestTest.createFileForm("filename=a", "12345")).status())
+        .isEqualTo(204);
+
+    Outbox.Backlog backlog = metadata.machine.getState().getOutbox().findBacklog("registered");
+    assertThat(
+            EventRows.readPage(
+                    metadata.machine.getStore(), backlog, backlog.startIndex(), backlog.endIndex())
+                .batches())
+        .flatMap(EventBatch::events)
+        .map(ObjectEvent::type)
+        .containsExactly(
+            EventType.CREATED_BY_PUT, EventType.CREATED_BY_COPY, EventType.CREATED_BY_POST);
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.tessera.protocol.cluster.AccessKey.Grant;
 import dev.tessera.protocol.cluster.AccessKey.Permission;
 import dev.tessera.protocol.cluster.AccessKeys;
 import dev.tessera.protocol.cluster.Action;
+import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.Command;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.WireVersions;
@@ -22,6 +23,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -70,6 +72,10 @@ public final class KeyCommand {
     String prefix = "";
 
     Grant toGrant(CoordinatorAdmin admin) {
+      return toGrant(() -> admin.fetchPublishedState().join().map());
+    }
+
+    Grant toGrant(Supplier<ClusterMap> fetchMap) {
       if (permission == Permission.NONE && actionNames.isEmpty()) {
         throw new CommandException("A grant needs --permission, --actions or both");
       }
@@ -77,11 +83,7 @@ public final class KeyCommand {
       // A coordinator of an earlier release could not even decode such a grant.
       for (Action action : actions) {
         if (action.getWireVersion() > WireVersions.INITIAL_VERSION
-            && !admin
-                .fetchPublishedState()
-                .join()
-                .map()
-                .allowsWireVersion(action.getWireVersion())) {
+            && !fetchMap.get().allowsWireVersion(action.getWireVersion())) {
           throw new CommandException(
               "action=" + action.getPolicyName() + " needs 'tessera upgrade finalize'");
         }

@@ -8,6 +8,7 @@ import dev.tessera.command.CommandException;
 import dev.tessera.command.Json;
 import dev.tessera.command.Table;
 import dev.tessera.command.config.Units;
+import dev.tessera.coordinator.client.CoordinatorAdmin;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ClusterState;
 import dev.tessera.protocol.cluster.Command;
@@ -80,9 +81,9 @@ public final class WebhookCommand {
     }
   }
 
-  /** A node of an earlier release could not decode the command. */
-  private static ClusterState fetchState(Connection connection) {
-    ClusterState state = connection.admin().fetchState().join();
+  /** Throws before a command is sent that a node of an earlier release could not decode. */
+  public static ClusterState fetchFinalizedState(CoordinatorAdmin admin) {
+    ClusterState state = admin.fetchState().join();
     if (!state.map().allowsWireVersion(Webhook.WIRE_VERSION)) {
       throw new CommandException("Webhooks need 'tessera upgrade finalize' first");
     }
@@ -94,7 +95,7 @@ public final class WebhookCommand {
     String name = "";
 
     Webhook fetchWebhook(Connection connection) {
-      Webhook webhook = fetchState(connection).webhooks().get(name);
+      Webhook webhook = fetchFinalizedState(connection.admin()).webhooks().get(name);
       if (webhook == null) {
         throw new CommandException("No webhook has that name; see 'tessera webhook list'");
       }
@@ -149,7 +150,7 @@ public final class WebhookCommand {
 
     @Override
     protected void runCommand(Connection connection, PrintWriter output) {
-      fetchState(connection);
+      fetchFinalizedState(connection.admin());
       Webhook webhook =
           new Webhook(
               name,
@@ -241,7 +242,7 @@ public final class WebhookCommand {
 
     @Override
     protected void runCommand(Connection connection, PrintWriter output) {
-      ClusterState state = fetchState(connection);
+      ClusterState state = fetchFinalizedState(connection.admin());
       List<TaskStatus> tasks = fetchTasks(connection, state.map());
       List<Row> rows =
           state.webhooks().values().stream()

@@ -2,6 +2,7 @@ package dev.tessera.cli.load;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.tessera.cli.admin.WebhookCommand;
 import dev.tessera.cli.endpoint.DocumentClient;
 import dev.tessera.cli.notification.NotificationClient;
 import dev.tessera.command.CommandException;
@@ -66,6 +67,7 @@ final class EventReceiver implements AutoCloseable {
   EventReceiver(Path dataDirectory, Target target) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(dataDirectory);
     probe = new ClusterProbe(directory.readLayout(), directory.readCredentials());
+    WebhookCommand.fetchFinalizedState(probe.getAdmin());
     client = new NotificationClient(target);
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0);
     server.setExecutor(threads);

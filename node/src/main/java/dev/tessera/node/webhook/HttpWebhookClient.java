@@ -7,10 +7,12 @@ import dev.tessera.metadata.leader.term.WebhookClient;
 import dev.tessera.protocol.cluster.Webhook;
 import dev.tessera.protocol.notification.EventMessage;
 import dev.tessera.rpc.RpcException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.UnresolvedAddressException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -26,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -130,10 +134,14 @@ public final class HttpWebhookClient implements WebhookClient {
 
   /** The message may quote bytes of the receiver's response, and goes to logs and terminals. */
   private static String describeFailure(Throwable failure) {
-    Throwable cause = failure.getMessage() == null ? failure.getCause() : null;
-    String text =
-        failure
-            + (cause == null || cause.getClass() == failure.getClass() ? "" : " (" + cause + ")");
+    String text = failure.toString();
+    if (failure instanceof ConnectException && failure.getMessage() == null) {
+      text =
+          Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                  .anyMatch(UnresolvedAddressException.class::isInstance)
+              ? "The receiver's host name is unknown"
+              : "The connection to the receiver was refused or failed";
+    }
     return text.substring(0, Math.min(text.length(), MAX_FAILURE_LENGTH)).replaceAll("[^ -~]", "?");
   }
 

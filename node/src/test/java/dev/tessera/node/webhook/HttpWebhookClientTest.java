@@ -133,6 +133,13 @@ class HttpWebhookClientTest {
   }
 
   @Test
+  void explainsARefusedConnection() {
+    server.stop(0);
+
+    assertThatThrownBy(() -> sendMessage(DROP_REPORT)).hasMessageContaining("was refused");
+  }
+
+  @Test
   void followsNoRedirect() {
     responder =
         exchange -> {

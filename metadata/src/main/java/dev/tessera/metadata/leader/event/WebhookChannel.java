@@ -57,7 +57,8 @@ final class WebhookChannel {
   private long nextReadIndex;
   private long nextSendIndex;
   private long nextReadMillis = Long.MIN_VALUE;
-  private long nextLogMillis = Long.MIN_VALUE;
+  private long nextFailureLogMillis = Long.MIN_VALUE;
+  private long nextDropLogMillis = Long.MIN_VALUE;
 
   /** The messages that are in flight, or wait for their retry. */
   private int sendingCount;
@@ -137,13 +138,16 @@ final class WebhookChannel {
   void finishTrim(Outbox.Trim trim) {
     if (trim.droppedCount() > 0) {
       meters.droppedEvents.increment((double) trim.droppedCount());
-      logWarning(
-          "Dropped eventCount=%d beyond max-backlog=%d or retentionMillis=%d; last failure: %s"
-              .formatted(
-                  trim.droppedCount(),
-                  getLimits().backlogCount(),
-                  getRetentionMillis(),
-                  lastFailure.isEmpty() ? "none" : lastFailure));
+      if (term.getMillis() >= nextDropLogMillis) {
+        nextDropLogMillis = term.getMillis() + LOG_PERIOD_MILLIS;
+        LOGGER.warn(
+            "Dropped eventCount={} of webhook={} in groupId={}, beyond max-backlog={} or retentionMillis={}",
+            trim.droppedCount(),
+            name,
+            term.getGroupId(),
+            getLimits().backlogCount(),
+            getRetentionMillis());
+      }
     }
     deliverEvents();
   }
@@ -307,7 +311,7 @@ final class WebhookChannel {
           failureCount++;
           lastFailure = String.valueOf(failure.getMessage());
           meters.failedRequests.increment();
-          logWarning("A request failed, and is repeated: " + lastFailure);
+          logFailure();
           long nextDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
           term.schedule(
               retryDelayMillis, () -> repeatRequest(findContent, nextDelayMillis, onFinished));
@@ -329,10 +333,14 @@ final class WebhookChannel {
         term.getNode().clusterMap().get().getErasure().computeRetentionMillis());
   }
 
-  private void logWarning(String text) {
-    if (term.getMillis() >= nextLogMillis) {
-      nextLogMillis = term.getMillis() + LOG_PERIOD_MILLIS;
-      LOGGER.warn("webhook={} groupId={}: {}", name, term.getGroupId(), text);
+  private void logFailure() {
+    if (term.getMillis() >= nextFailureLogMillis) {
+      nextFailureLogMillis = term.getMillis() + LOG_PERIOD_MILLIS;
+      LOGGER.warn(
+          "A request of groupId={} to webhook={} failed, and is repeated: {}",
+          term.getGroupId(),
+          name,
+          lastFailure);
     }
   }
 }
