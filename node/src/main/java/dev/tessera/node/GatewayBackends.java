@@ -9,7 +9,9 @@ import dev.tessera.gateway.metadata.directory.GroupDirectory;
 import dev.tessera.gateway.operation.Backends;
 import dev.tessera.gateway.pool.PoolMembership;
 import dev.tessera.gateway.pool.PoolServer;
+import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.pool.PoolRpc;
+import dev.tessera.rpc.OffloadingClient;
 import dev.tessera.rpc.batch.BatchPolicy;
 import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyScheduler;
@@ -30,6 +32,10 @@ final class GatewayBackends {
   private final Node node;
   private final CoordinatorClient coordinator;
   private final ClientFactory factory;
+
+  /** Each sends the large blobs of one S3 loop to the storage nodes. */
+  private final EventLoopGroup uploadLoops;
+
   private final List<EventExecutor> s3Loops = new ArrayList<>();
   private final List<SharedQueues> sharedQueues = new ArrayList<>();
 
@@ -53,6 +59,7 @@ final class GatewayBackends {
             Arena.global(),
             node.getMeters());
     s3Group.forEach(s3Loops::add);
+    uploadLoops = EventLoops.createGroup("upload", s3Loops.size());
     int sharedLoopCount = Math.ceilDiv(s3Loops.size(), S3_LOOPS_PER_SHARED_LOOP);
     for (EventExecutor executor : EventLoops.createGroup("batch", sharedLoopCount)) {
       RpcLoop loop = node.wrapLoop(new NettyScheduler((EventLoop) executor), policy);
@@ -86,7 +93,7 @@ final class GatewayBackends {
    * Connections fill the S3 loops in their order, so a lightly loaded gateway uses one shared loop.
    */
   Backends createBackends(EventLoop eventLoop) {
-    RpcLoop loop = node.wrapLoop(new NettyScheduler(eventLoop));
+    RpcLoop loop = wrapS3Loop(new NettyScheduler(eventLoop));
     SharedQueues shared = sharedQueues.get(s3Loops.indexOf(eventLoop) / S3_LOOPS_PER_SHARED_LOOP);
     ClientFactory.Clients clients = factory.createClients(convertLoop(loop), shared);
     return new Backends(
@@ -97,6 +104,18 @@ final class GatewayBackends {
         events -> coordinator.appendAuditEvents(loop.scheduler(), events),
         coordinator::findDeletedKey,
         name -> coordinator.findWebhook(name) != null);
+  }
+
+  private RpcLoop wrapS3Loop(NettyScheduler scheduler) {
+    RpcLoop uploadLoop = node.wrapLoop(new NettyScheduler(uploadLoops.next()));
+    return RpcLoop.of(
+        scheduler,
+        new OffloadingClient(
+            scheduler,
+            node.wrapLoop(scheduler).client(),
+            BlobRpc.WRITE_LARGE_BLOBS,
+            uploadLoop.scheduler(),
+            uploadLoop.client()));
   }
 
   private ClientFactory.Loop convertLoop(RpcLoop loop) {

@@ -180,7 +180,14 @@ final class ClientConnection extends FrameReader {
       isBatching = !isBatching;
       SocketTuning.setBatching(channel, isBatching);
     }
-    writer.write(callId, method.id(), method.requestCodec(), request);
+    if (method.lane() == RpcMethod.Lane.BULK) {
+      writer.enqueue(
+          FrameWriter.encodeFrame(
+              callId, method.id(), method.requestCodec(), request, /* sharesBuffers= */ true));
+      writer.requestFlush();
+    } else {
+      writer.write(callId, method.id(), method.requestCodec(), request);
+    }
     return calls.add(callId, method, timeoutMillis);
   }
 
