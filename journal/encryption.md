@@ -41,6 +41,17 @@ Photo downloads on four shared cores, with the generator on the same cores, were
 
 The new buffer was cold in the CPU's caches. Only reads that bypass the blob cache own their buffer, so only those decrypt in place.
 
+Afterwards, in alternating runs on the same four cores, with three replicas and fsync:
+
+| Load | Plain | SSE-S3 |
+|---|---|---|
+| Photo downloads, MB/s | 2,713; 2,642; 2,728 | 2,126; 2,246; 2,475 |
+| PUTs of 5 MB per second, on 16 connections | 37; 44; 39 | 36; 42; 44 |
+| The main mix at 8,000 requests/s: server CPU per request, µs | 393; 378; 389 | 400; 371; 371 |
+| The same: the gateway's cores | 0.92; 0.92; 0.98 | 0.95; 0.99; 1.00 |
+
+The gateway's share grew by about 5 µs per request, which the noise of the storage nodes hides. One of the three pairs of downloads is below 80%.
+
 A new gateway served its first 120 MB of encrypted photos at 50 MB/s, and each slice blocked its event loop for 18 ms: only compiled code uses the AES instructions, and compilation counts calls, not bytes.
 10,000 round trips of 560 bytes take 0.11 s and end that, so a gateway runs 15,000 on a background thread when it starts.
 
