@@ -104,12 +104,13 @@ record ErasurePlanner(ClusterView view, ClusterState state, long nowMillis) {
       return node.health().name().toLowerCase(Locale.ROOT);
     } else if (report == null) {
       return "starting";
-    } else if (auditedMillis < cutoffMillis
-        && getTime(node, ErasureReport::auditedBeforeMillis) < cutoffMillis) {
-      return "blob audit";
+    } else if (getTime(node, ErasureReport::erasedBeforeMillis)
+        < Math.min(cutoffMillis, auditedMillis)) {
+      return report.part();
     }
-    return getTime(node, ErasureReport::erasedBeforeMillis) < Math.min(cutoffMillis, auditedMillis)
-        ? report.part()
+    return auditedMillis < cutoffMillis
+            && getTime(node, ErasureReport::auditedBeforeMillis) < cutoffMillis
+        ? "blob audit"
         : null;
   }
 

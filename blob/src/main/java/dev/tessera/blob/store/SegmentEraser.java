@@ -9,8 +9,8 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,14 +62,19 @@ public final class SegmentEraser {
    * @throws RpcException if some remain, after it has erased the others
    */
   public void eraseSegments() throws IOException, InterruptedException {
-    List<BatchKey> leasedKeys = listLeasedBatches();
+    Set<BatchKey> leasedKeys = new HashSet<>(listLeasedBatches());
     eraseUnleasedBlobs();
     if (!leasedKeys.isEmpty()) {
       long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(BlobRpc.LEASE_MILLIS);
-      while (!Collections.disjoint(leasedKeys, Set.copyOf(listLeasedBatches()))) {
+      // A batch that is leased again has been reclaimed in between.
+      for (leasedKeys.retainAll(Set.copyOf(listLeasedBatches()));
+          !leasedKeys.isEmpty();
+          leasedKeys.retainAll(Set.copyOf(listLeasedBatches()))) {
         if (System.nanoTime() - deadlineNanos >= 0) {
           throw new RpcException(
-              RpcException.Code.UNAVAILABLE, "A download still holds the lease of a deleted blob");
+              RpcException.Code.UNAVAILABLE,
+              "Deleted blobs of batchCount=%d are still kept for downloads"
+                  .formatted(leasedKeys.size()));
         }
         Thread.sleep(LEASE_POLL_MILLIS);
       }

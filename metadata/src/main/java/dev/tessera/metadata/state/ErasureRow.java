@@ -18,19 +18,26 @@ import org.jspecify.annotations.Nullable;
  * @param boundariesMillis when each range's start was last a prefix of a stored key
  * @param hasImported whether rows have been imported since the start of the last pass
  * @param pass the running pass, if any
+ * @param finishedBeforeMillis the result of the last pass, which no import lowers
  */
 public record ErasureRow(
-    long cleanedBeforeMillis, long boundariesMillis, boolean hasImported, @Nullable Pass pass) {
+    long cleanedBeforeMillis,
+    long boundariesMillis,
+    boolean hasImported,
+    @Nullable Pass pass,
+    long finishedBeforeMillis) {
   static final byte[] KEY = {RowKeys.ERASURE};
 
-  private static final ErasureRow INITIAL = new ErasureRow(0, 0, true, null);
+  private static final ErasureRow INITIAL = new ErasureRow(0, 0, true, null, 0);
   private static final Codec<ErasureRow> CODEC = Codec.of(ErasureRow.class);
 
   /**
    * The state at the start of a pass, which waits until these rows have expired.
    *
    * @param verifiesReferences whether an import may have left stale {@link BackReferences}
-   * @param imports {@link MoveState#lastImports}, or null during an import
+   * @param imports {@link MoveState#lastImports}, or null if calls may have arrived since the group
+   *     waited for them
+   * @param isRepeated whether an earlier pass has reached the cutoff, so only imported rows remain
    */
   public record Pass(
       long cutoffMillis,
@@ -39,7 +46,8 @@ public record ErasureRow(
       long changeLogEndIndex,
       long releaseCount,
       boolean verifiesReferences,
-      @Nullable List<MoveState.MoveId> imports) {
+      @Nullable List<MoveState.MoveId> imports,
+      boolean isRepeated) {
 
     /**
      * Returns whether a call, a queued blob, an event or a released range's back reference remains.
@@ -80,20 +88,27 @@ public record ErasureRow(
       return false;
     }
     boolean isImporting = state.moves().incoming() != null;
+    // Without this shortcut, groups that exchange ranges would keep lowering each other's times.
+    boolean isRepeated =
+        row.cleanedBeforeMillis > 0 && start.cutoffMillis() == row.finishedBeforeMillis;
     Pass pass =
-        new Pass(
-            start.cutoffMillis(),
-            CallPeriods.readFrom(view).getLast().number(),
-            state.garbage().endIndex(),
-            state.changeLog().endIndex(),
-            state.references() == null ? 0 : state.references().releaseCount(),
-            row.hasImported,
-            isImporting ? null : state.moves().lastImports());
+        isRepeated
+            ? new Pass(start.cutoffMillis(), -1, 0, 0, 0, false, null, true)
+            : new Pass(
+                start.cutoffMillis(),
+                CallPeriods.readFrom(view).getLast().number(),
+                state.garbage().endIndex(),
+                state.changeLog().endIndex(),
+                state.references() == null ? 0 : state.references().releaseCount(),
+                row.hasImported,
+                isImporting ? null : state.moves().lastImports(),
+                false);
     new ErasureRow(
             row.cleanedBeforeMillis,
             isImporting ? row.boundariesMillis : start.boundariesMillis(),
-            isImporting,
-            pass)
+            isImporting || (isRepeated && row.hasImported),
+            pass,
+            row.finishedBeforeMillis)
         .saveTo(changes);
     return true;
   }
@@ -109,7 +124,8 @@ public record ErasureRow(
       return null;
     }
     long cleanedMillis = finish.cleanedBeforeMillis();
-    new ErasureRow(cleanedMillis, row.boundariesMillis, row.hasImported, null).saveTo(changes);
+    new ErasureRow(cleanedMillis, row.boundariesMillis, row.hasImported, null, cleanedMillis)
+        .saveTo(changes);
     LifecycleCursors.removeCursorsBefore(cleanedMillis, view, changes);
     CountedRanges.retainRanges(state.listStoredRanges(), view, changes);
     return row.pass;
@@ -124,7 +140,8 @@ public record ErasureRow(
               Math.min(row.cleanedBeforeMillis, source.cleanedBeforeMillis),
               Math.min(row.boundariesMillis, source.boundariesMillis),
               true,
-              row.pass)
+              row.pass,
+              row.finishedBeforeMillis)
           .saveTo(changes);
     }
   }

@@ -59,7 +59,7 @@ class ErasureRowTest {
     beginImport(new ErasureRow.Origin(40, 50));
 
     assertThat(group.getMachine().getCleanedBeforeMillis()).isEqualTo(40);
-    assertThat(ErasureRow.readFrom(group.store)).isEqualTo(new ErasureRow(40, 50, true, null));
+    assertThat(ErasureRow.readFrom(group.store)).isEqualTo(new ErasureRow(40, 50, true, null, 100));
   }
 
   @Test
@@ -91,6 +91,23 @@ class ErasureRowTest {
     group.apply(new GroupCommand.TrimGarbage(endIndex));
 
     assertThat(hasEarlierRows()).isFalse();
+  }
+
+  @Test
+  void repeatsAPassAfterAnImportWithoutWaiting() {
+    startPass(100);
+    finishPass(100, List.of());
+    beginImport(new ErasureRow.Origin(40, 50));
+    group.changeEpoch(new RangeChange.Adopt(MOVE, 0, List.of()));
+    group.write(createPut("key", "first", 1), createPut("key", "second", 2));
+
+    startPass(100);
+    assertThat(hasEarlierRows()).isFalse();
+    finishPass(100, List.of(MOVE));
+
+    startPass(200);
+    assertThat(hasEarlierRows()).isTrue();
+    assertThat(ErasureRow.readFrom(group.store).pass().verifiesReferences()).isTrue();
   }
 
   @Test

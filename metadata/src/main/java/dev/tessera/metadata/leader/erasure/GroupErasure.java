@@ -190,7 +190,10 @@ public final class GroupErasure {
     for (KeyRange part : parts) {
       // An operator's split of an empty bucket stays for as long as the deadline permits.
       if (checkedMillis < cutoffMillis || !KeptRanges.isKept(view, part, nowMillis)) {
-        return () -> boundaries.joinPreviousRange(part).thenApply(_ -> false);
+        return () ->
+            boundaries
+                .joinPreviousRange(part)
+                .thenApply(_ -> !term.getState().record().ranges().equals(state.record().ranges()));
       }
     }
     GroupCommand start =
@@ -209,7 +212,9 @@ public final class GroupErasure {
     if (survey.hasEarlierRows || moves.isMoving()) {
       return completedFuture(false);
     }
-    if ((pass.verifiesReferences() || survey.row.hasImported()) && referenceCursor != null) {
+    if (!pass.isRepeated()
+        && (pass.verifiesReferences() || survey.row.hasImported())
+        && referenceCursor != null) {
       return pruneReferences(referenceCursor);
     }
     if (!moves.lastImports().equals(scannedImports)) {
