@@ -113,6 +113,25 @@ The cost per write is one `TCP_INFO` call as before, a SHA-256 of the key on eac
 Each arrival time now also names the process whose clock the gateway has sampled, by a random number. The leader's term would have needed no new field, but a gateway learns a term from any replica, and a sample only from the leader.
 The simulation no longer exempts restarts with a higher clock, and has a mutant for each change.
 
+## The transfer after a long wait
+
+[4 of 64 PUTs of 3 MiB](pool-and-fence-check.md#how-far-a-delayed-write-is-fenced) had still undone a later write. A body was dated by its last byte less the gateway's pause, so the time in which a proxy then forwarded it counted as the client's.
+To confirm that, a gateway was paused for 1.5 s while PUTs waited on open connections, and a second PUT of each key followed after 200 ms through another gateway. The bucket had versioning.
+
+| First body | Its last byte followed the pause by | Second PUTs undone before | Now |
+|---|--:|--:|--:|
+| 3 MiB at full speed | Under 0.2 s | 0 of 16 | 0 of 16 |
+| 3 MiB at 6 MB/s | 0.5 s | 16 of 16 | 0 of 16 |
+| 40 MiB at full speed | 0.4 to 0.6 s | 6 of 6 | 0 of 6 |
+
+A gateway cannot tell such a proxy from a slow client. It does know that it has held the body up, and that a proxy had all that time to receive it.
+
+| Option | Verdict |
+|---|---|
+| Date every body by its first byte | Each slow upload would fail beside any later write of its key, and in a busy group even without one. |
+| Date it by the start of its first long wait | The same for a long upload that met one garbage collection. |
+| **After waits of 500 ms, the transfer that follows counts too, for up to as long again** | Chosen. A proxy that needs longer than the wait for the rest of a body still counts as a delay in the network. |
+
 ## What remains
 
 Take two histories, in each of which client B's write is acknowledged, and client A's PUT then reaches a gateway on an open connection:

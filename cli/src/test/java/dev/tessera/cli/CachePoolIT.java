@@ -52,7 +52,7 @@ class CachePoolIT {
 
   /** Waits until the owner has completed more tasks of each kind. */
   private static void awaitForwardedTasks(NodeRow front) {
-    for (String kind : List.of("read", "write")) {
+    for (String kind : List.of("read", "blob", "write")) {
       String name = FORWARDED + "{kind=\"" + kind + "\"}";
       double startCount = LocalCluster.readMetric(front, name);
       await(name)

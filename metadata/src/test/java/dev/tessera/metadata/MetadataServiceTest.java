@@ -13,7 +13,6 @@ import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.ClusterMap;
-import dev.tessera.protocol.metadata.BodyStore;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
@@ -68,7 +67,6 @@ class MetadataServiceTest implements Scheduler, RpcServer, RpcClient {
                 new Random(1),
                 new SimpleMeterRegistry(),
                 () -> 0,
-                BodyStore.NONE,
                 WebhookClient.NONE,
                 CompletableFuture::new));
     service.start(this);

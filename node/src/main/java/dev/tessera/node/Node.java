@@ -12,13 +12,11 @@ import dev.tessera.raft.jraft.JraftHost;
 import dev.tessera.raft.jraft.RaftSettings;
 import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.NodeRef;
-import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.WireVersions;
 import dev.tessera.rpc.batch.BatchPolicy;
 import dev.tessera.rpc.netty.Addresses;
 import dev.tessera.rpc.netty.ClusterCredentials;
 import dev.tessera.rpc.netty.EventLoops;
-import dev.tessera.rpc.netty.InProcessClient;
 import dev.tessera.rpc.netty.NettyRpcClient;
 import dev.tessera.rpc.netty.NettyRpcServer;
 import dev.tessera.rpc.netty.NettyScheduler;
@@ -154,15 +152,6 @@ final class Node {
 
   RpcLoop startLoop(String name) {
     return RpcLoop.start(name, credentials).withMetrics(meters).withDetector(detector);
-  }
-
-  /** Like {@link #startLoop}, for a loop that also sends many bytes to this node itself. */
-  RpcLoop startLoopWithInProcessCalls(String name) {
-    RpcLoop loop = RpcLoop.start(name, credentials);
-    RpcClient client =
-        new InProcessClient(
-            loop.scheduler(), loop.client(), server, description.advertisedAddress());
-    return RpcLoop.of(loop.scheduler(), client).withMetrics(meters).withDetector(detector);
   }
 
   /** Returns a single thread for a service's blocking work. */

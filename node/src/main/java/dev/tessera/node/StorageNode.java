@@ -9,7 +9,6 @@ import dev.tessera.command.CommandException;
 import dev.tessera.command.config.Converters;
 import dev.tessera.coordinator.client.CoordinatorClient;
 import dev.tessera.disk.store.StoreOptions;
-import dev.tessera.gateway.blob.LeaderBodyStore;
 import dev.tessera.metadata.GroupHost;
 import dev.tessera.metadata.MetadataService;
 import dev.tessera.metadata.PeerCatchUp;
@@ -26,7 +25,6 @@ import dev.tessera.protocol.blob.LocalBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.CoordinatorRpc;
 import dev.tessera.protocol.cluster.NodeInfo;
-import dev.tessera.protocol.metadata.BodyStore;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.witness.WitnessRpc;
@@ -230,15 +228,6 @@ public final class StorageNode extends NodeCommand {
     StolenTimeMeter stolenTime = new StolenTimeMeter();
     loop.scheduler().execute(() -> stolenTime.startSampling(loop.scheduler()));
     int readThreadCount = computeReadThreadCount();
-    RpcLoop bodyLoop = node.startLoopWithInProcessCalls("bodies");
-    BodyStore bodyStore =
-        new LeaderBodyStore(
-            bodyLoop.scheduler(),
-            bodyLoop.client(),
-            bodyLoop.random(),
-            coordinator::getMap,
-            loop.scheduler()::getClientDelayNanos,
-            node.getMeters());
     MetadataService metadata =
         new MetadataService(
             new NodeContext(
@@ -255,7 +244,6 @@ public final class StorageNode extends NodeCommand {
                 loop.random(),
                 node.getMeters(),
                 stolenTime::getPercent,
-                bodyStore,
                 new HttpWebhookClient(coordinator::findWebhook, HttpWebhookClient.DEFAULT_TIMEOUT),
                 coordinator.createBucketRegistry(loop.scheduler())::listBuckets));
     localBlobs.thenAccept(metadata::setLocalBlobs);

@@ -21,7 +21,7 @@ final class BlobNode extends Node {
 
   @Override
   void startServices() {
-    new SimulatedBlobs(getProcess(), cluster.getBlobDisks());
+    new SimulatedBlobs(getProcess());
     getProcess().register(BlobRpc.DELETE_BLOBS, _ -> completedFuture(Empty.INSTANCE));
   }
 }

@@ -31,17 +31,14 @@ final class Cluster {
   private final List<GatewayNode> gateways = new ArrayList<>();
   private final List<BlobNode> blobNodes = new ArrayList<>();
 
-  /** Empty except in a fleet. */
+  /** Empty unless the gateways store blobs. */
   private final List<Volume> fleetVolumes = new ArrayList<>();
 
   private final List<Node> nodes = new ArrayList<>();
   private final List<SimulatedGroup> groups = new ArrayList<>();
   private final List<GroupPlacement> placements = new ArrayList<>();
   private double proposalFailureProbability;
-  private final BlobDisks blobDisks;
-  private boolean hasBlobs;
   private boolean hasErasure;
-  private long fleetDelayNanos;
   private int slotCount;
   private ReadLimits readLimits;
   private int cacheScale = 1;
@@ -53,7 +50,6 @@ final class Cluster {
     this.simulator = simulator;
     this.network = network;
     this.webhooks = new SimulatedWebhooks(simulator);
-    this.blobDisks = new BlobDisks(simulator);
     this.slotCount = simulator.drawElement(List.of(4, 16, 16, 1024));
     // The simulated rows are tiny, so only such limits end a batch or a response early.
     this.readLimits =
@@ -129,8 +125,6 @@ final class Cluster {
       int blobNodeCount,
       List<ObjectKey> boundaries,
       BatchPolicy policy) {
-    enableBlobs();
-    fleetDelayNanos = policy.getDelayNanos();
     int groupCount = boundaries.size() + 1;
     IntStream.range(0, groupCount)
         .forEach(index -> storageNodes.add(new StorageNode(this, "storage" + index)));
@@ -234,7 +228,7 @@ final class Cluster {
         ++mapVersion,
         infos,
         List.copyOf(placements),
-        fleetVolumes.isEmpty() ? List.of(volume) : fleetVolumes,
+        hasBlobs() ? fleetVolumes : List.of(volume),
         WireVersions.VERSION_4,
         hasErasure ? ErasureChecker.STATE : null,
         0);
@@ -291,11 +285,6 @@ final class Cluster {
     return witnesses;
   }
 
-  /** Makes the nodes that start afterwards write blobs. */
-  void enableBlobs() {
-    hasBlobs = true;
-  }
-
   /** Gives the nodes that start afterwards a short erasure deadline, and exact wall clocks. */
   void enableErasure() {
     hasErasure = true;
@@ -306,16 +295,7 @@ final class Cluster {
   }
 
   boolean hasBlobs() {
-    return hasBlobs;
-  }
-
-  BlobDisks getBlobDisks() {
-    return blobDisks;
-  }
-
-  /** Returns the batch delay of a fleet's gateways, or 0. */
-  long getFleetDelayNanos() {
-    return fleetDelayNanos;
+    return !fleetVolumes.isEmpty();
   }
 
   List<BlobNode> getBlobNodes() {

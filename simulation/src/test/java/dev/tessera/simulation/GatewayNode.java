@@ -15,6 +15,7 @@ import dev.tessera.gateway.pool.OwnerTasks;
 import dev.tessera.gateway.pool.PoolMembership;
 import dev.tessera.gateway.pool.PoolQueues;
 import dev.tessera.gateway.pool.PoolServer;
+import dev.tessera.gateway.pool.PooledBlobClient;
 import dev.tessera.gateway.pool.ReceivedBlobs;
 import dev.tessera.gateway.pool.WriteRelayClient;
 import dev.tessera.protocol.ObjectKey;
@@ -128,8 +129,8 @@ final class GatewayNode extends Node {
       ValidatingMetadataClient client = createMetadataClient(local, shared);
       ReplicatedBlobClient blobs = createBlobClient.apply(local);
       if (blobs != null) {
-        client.enableBodies(blobs);
-        blobClients.put(client, blobs);
+        blobClients.put(
+            client, pool == null ? blobs : new PooledBlobClient(local, pool, directory, blobs));
       }
       if (pool != null) {
         client.joinPool(pool, new ReceivedBlobs(blobCache, BLOB_CACHE_BYTES));
@@ -183,9 +184,6 @@ final class GatewayNode extends Node {
   /** {@code blobs} is null unless the cluster has blobs. */
   private void startPoolServer(
       PoolQueues pool, ValidatingMetadataClient client, ReplicatedBlobClient blobs) {
-    if (blobs != null) {
-      client.enableBodies(blobs);
-    }
     Scheduler scheduler = getProcess().getServerThread();
     PoolServer server =
         new PoolServer(scheduler, new OwnerTasks(scheduler, pool, directory, client, blobs));

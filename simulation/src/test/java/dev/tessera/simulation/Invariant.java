@@ -36,9 +36,6 @@ public enum Invariant {
   WELL_FORMED_PAGE,
   /** A blob that an object or a part references is never deleted. */
   REFERENCED_BLOB_RETAINED,
-  /** An object is proposed only once its body is durable on each replica that is written to. */
-  DURABLE_BODY,
-
   /** No two groups own the same key. */
   SINGLE_OWNER,
   /** A closed bucket is empty and rejects every request; an open one rejects none. */

@@ -151,16 +151,6 @@ public enum Scenario {
       CRASH_LEADER,
       MOVE_RANGE,
       DELETE_BUCKET),
-  /** Most PUTs have a body for the leader to store, and the blob disks stall. */
-  BODIES(
-      CRASH_LEADER,
-      DEPOSE_LEADER,
-      PAUSE_NODE,
-      PARTITION_NODES,
-      REDELIVER_REQUESTS,
-      DELAY_WRITES,
-      MOVE_RANGE),
-
   /** Writes wait in gateways while the storage nodes restart, and so forget the later writes. */
   RESTORED_LEADERS(DELAY_WRITES, DELAY_WRITES, DELAY_WRITES, RESTART_STORAGE_BEHIND_WITNESS);
 
@@ -177,7 +167,7 @@ public enum Scenario {
     int lastIndex = List.of(values()).indexOf(ALL_FAULTS);
     Scenario scenario = values()[Math.min(Math.floorMod(seed, lastIndex + 3), lastIndex)];
     if (scenario == REPLICA_CHANGES) {
-      return List.of(scenario, RECOVERY, BODIES);
+      return List.of(scenario, RECOVERY);
     }
     if (scenario == LAGGING_REPLICAS) {
       return List.of(scenario, CALL_PERIODS, NOTIFICATIONS);

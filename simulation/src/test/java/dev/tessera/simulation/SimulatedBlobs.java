@@ -15,26 +15,22 @@ import dev.tessera.protocol.blob.BlobRpc.WriteStatus;
 import dev.tessera.protocol.blob.LocalBlobs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** A blob service in memory, without repair or collection. */
+/** A blob service in memory, without faults, repair or collection. */
 final class SimulatedBlobs implements LocalBlobs {
+  private static final long COMMIT_MILLIS = 2;
 
   private final SimulatedProcess process;
-  private final BlobDisks disks;
   private final Map<BlobRef, AttachedBlob> storedBlobs = new HashMap<>();
 
-  SimulatedBlobs(SimulatedProcess process, BlobDisks disks) {
-    this.disks = disks;
+  SimulatedBlobs(SimulatedProcess process) {
     this.process = process;
     process.register(BlobRpc.WRITE_SMALL_BLOBS, this::writeBlobs);
-    process.register(
-        BlobRpc.PROBE_DISK, _ -> completedFuture(new WriteResult(WriteStatus.STORED, 0)));
     process.register(BlobRpc.READ_SMALL_BLOBS, request -> completedFuture(readRanges(request)));
   }
 
@@ -44,7 +40,6 @@ final class SimulatedBlobs implements LocalBlobs {
   }
 
   private CompletableFuture<WriteResult> writeBlobs(WriteBlobs request) {
-    List<AttachedBlob> written = new ArrayList<>();
     for (int slot = 0; slot < request.lengths().length; slot++) {
       BlobRef blob =
           BlobRef.of(
@@ -55,19 +50,14 @@ final class SimulatedBlobs implements LocalBlobs {
               request.lengths()[slot]);
       byte[] encoded = new byte[BlobRange.computeEncodedLength(blob.length())];
       request.payload().readBytes(encoded);
-      written.add(new AttachedBlob(blob, encoded));
-      storedBlobs.put(blob, written.getLast());
+      storedBlobs.put(blob, new AttachedBlob(blob, encoded));
     }
     CompletableFuture<WriteResult> result = new CompletableFuture<>();
     process
         .getServerThread()
         .schedule(
-            disks.computeCommitMillis(),
-            () -> {
-              written.forEach(
-                  blob -> disks.recordSync(blob, request.nodeId(), request.skippedNodeId()));
-              result.complete(new WriteResult(WriteStatus.STORED, request.generation()));
-            });
+            COMMIT_MILLIS,
+            () -> result.complete(new WriteResult(WriteStatus.STORED, request.generation())));
     return result;
   }
 

@@ -135,17 +135,12 @@ public final class Simulation {
     if (scenario.usesPool()) {
       cluster.setPoolSize(POOL_SIZE);
     }
-    if (scenario == Scenario.BODIES) {
-      cluster.enableBlobs();
-      cluster.setPoolSize(simulator.drawBoolean(0.3) ? POOL_SIZE : 0);
-    }
     if (scenario == Scenario.ERASURE) {
       cluster.enableErasure();
     }
     cluster.start();
     for (SimulatedGroup group : cluster.getGroups()) {
       List.of(groups, versioning, writes, messages, commitFaults).forEach(group::addObserver);
-      group.addObserver(new BodyChecker(cluster));
     }
     awaitConvergence();
     // That check needs clocks that differ.
@@ -249,9 +244,6 @@ public final class Simulation {
                   .filter(_ -> simulator.drawBoolean(slowProbability))
                   .toList());
       commitFaults.enable();
-    }
-    if (cluster.hasBlobs()) {
-      cluster.getBlobDisks().injectStalls(simulator.getMillis() + FAULT_PHASE_MILLIS);
     }
     List<Fault> faults = scenario.getFaults();
     List<Fault> enabled = simulator.drawElements(faults, simulator.drawInt(2, faults.size()));

@@ -1,9 +1,11 @@
 package dev.tessera.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.gateway.blob.BlobClient;
+import dev.tessera.gateway.blob.BlobWriteListener;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.ReadListener;
 import dev.tessera.gateway.metadata.WriteSource;
@@ -20,27 +22,43 @@ import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** PUTs and GETs of objects with one small blob, by the steps of the S3 operations. */
 record SmallObjects(MetadataClient metadata, BlobClient blobs) {
   CompletableFuture<MutationResult> putObject(ObjectKey key, long modifiedMillis) {
-    byte[] bytes = createContent(key);
-    CompletableFuture<Content> stored =
-        bytes.length <= metadata.getMaxInlineLength()
-            ? completedFuture(new Content(bytes, List.of()))
-            : blobs
-                .writeBlob(Unpooled.wrappedBuffer(bytes), key)
-                .thenApply(blob -> new Content(new byte[0], List.of(blob)));
-    return stored.thenCompose(content -> {
-      ObjectSummary summary =
-          new ObjectSummary(bytes.length, modifiedMillis, "0123456789abcdef".repeat(2));
+    CompletableFuture<BlobRef> stored = new CompletableFuture<>();
+    blobs.startWrite(
+        Unpooled.wrappedBuffer(createContent(key)),
+        new BlobWriteListener() {
+          @Override
+          public ObjectKey getKey() {
+            return key;
+          }
+
+          @Override
+          public void onBlobWritten(BlobRef blob) {
+            stored.complete(blob);
+          }
+
+          @Override
+          public void onBlobWriteFailed(RuntimeException failure) {
+            stored.completeExceptionally(failure);
+          }
+        });
+    return stored.thenCompose(blob -> {
+      ObjectRecord object =
+          new ObjectRecord(
+              new ObjectSummary(blob.length(), modifiedMillis, "0123456789abcdef".repeat(2)),
+              new Content(new byte[0], List.of(blob)),
+              List.of(),
+              List.of(),
+              null,
+              null);
       return metadata.writeMutation(
-          new Mutation.PutObject(
-              key,
-              new ObjectRecord(summary, content, List.of(), List.of(), null, null),
-              Condition.NONE),
+          new Mutation.PutObject(key, object, Condition.NONE),
           WriteSource.withoutClient(metadata.createDeadline()));
     });
   }
@@ -88,6 +106,6 @@ record SmallObjects(MetadataClient metadata, BlobClient blobs) {
   }
 
   private static byte[] createContent(ObjectKey key) {
-    return BodyChecker.createBody(key.toString());
+    return Arrays.copyOf(key.toString().getBytes(UTF_8), 1_025);
   }
 }

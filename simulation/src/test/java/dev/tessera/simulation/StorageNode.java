@@ -2,14 +2,12 @@ package dev.tessera.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.gateway.blob.LeaderBodyStore;
 import dev.tessera.metadata.GroupHost;
 import dev.tessera.metadata.MetadataService;
 import dev.tessera.metadata.leader.term.NodeContext;
 import dev.tessera.metadata.state.ApplyResult;
 import dev.tessera.metadata.state.cache.ObjectRowCache;
 import dev.tessera.protocol.blob.BlobRpc;
-import dev.tessera.protocol.metadata.BodyStore;
 import dev.tessera.raft.RaftHost;
 import dev.tessera.raft.RaftReplica;
 import dev.tessera.raft.StateMachine;
@@ -92,28 +90,16 @@ final class StorageNode extends WitnessNode implements RaftHost {
                 simulator.splitRandom(),
                 cluster.getMetrics(),
                 () -> stolenCpuPercent,
-                cluster.hasBlobs() ? createBodyStore() : BodyStore.NONE,
                 cluster.getWebhooks(),
                 // No simulated bucket is deleted for good.
                 () ->
                     CompletableFuture.failedFuture(
                         new RpcException(RpcException.Code.UNAVAILABLE, "No coordinator"))));
-    service.setLocalBlobs(new SimulatedBlobs(process, cluster.getBlobDisks()));
+    service.setLocalBlobs(new SimulatedBlobs(process));
     service.start(process);
     process.register(BlobRpc.DELETE_BLOBS, _ -> completedFuture(Empty.INSTANCE));
     groupHost = new GroupHost(service, this, process.createThread());
     groupHost.updatePlacement(getMap());
-  }
-
-  private BodyStore createBodyStore() {
-    Scheduler thread = getProcess().createThread();
-    return new LeaderBodyStore(
-        thread,
-        createClient(thread),
-        simulator.splitRandom(),
-        this::getMap,
-        cluster::getFleetDelayNanos,
-        cluster.getMetrics());
   }
 
   @Override

@@ -120,14 +120,6 @@ final class Workload {
 
   Mutation createPut(ObjectKey key, Condition condition) {
 
-    if (cluster.hasBlobs() && simulator.drawBoolean(0.8)) {
-      ObjectSummary summary =
-          new ObjectSummary(
-              BodyChecker.BODY_LENGTH, DateChecker.getWriteMillis(cluster, key), "e" + ++lastId);
-      Content body = new Content(BodyChecker.createBody(summary.etag()), List.of());
-      return new Mutation.PutObject(
-          key, new ObjectRecord(summary, body, List.of(), List.of(), null, null), condition);
-    }
     Content content = new Content(new byte[0], createBlobs());
     return new Mutation.PutObject(
         key,

@@ -418,7 +418,6 @@ final class WriteChecker implements SimulatedGroup.Observer {
 
   private Requests getRequests(Mutation mutation) {
     return requestsByContent.computeIfAbsent(
-        ByteBuffer.wrap(MUTATION_CODEC.encode(BodyChecker.removeBody(mutation))),
-        _ -> new Requests());
+        ByteBuffer.wrap(MUTATION_CODEC.encode(mutation)), _ -> new Requests());
   }
 }

@@ -1,11 +1,9 @@
 package dev.tessera.gateway.blob;
 
-import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Access to blobs from one event loop. Futures complete on that loop. A listener gets exactly one
@@ -21,20 +19,10 @@ public interface BlobClient {
 
   /** Like {@link #startWrite}. */
   default CompletableFuture<BlobRef> writeBlob(ByteBuf data) {
-    return writeBlob(data, null);
-  }
-
-  /** The same, with the result of {@link BlobWriteListener#getKey}. */
-  default CompletableFuture<BlobRef> writeBlob(ByteBuf data, @Nullable ObjectKey key) {
     CompletableFuture<BlobRef> result = new CompletableFuture<>();
     startWrite(
         data,
         new BlobWriteListener() {
-          @Override
-          public @Nullable ObjectKey getKey() {
-            return key;
-          }
-
           @Override
           public void onBlobWritten(BlobRef blob) {
             result.complete(blob);

@@ -3,6 +3,7 @@ package dev.tessera.gateway.blob;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.RpcClient;
+import dev.tessera.rpc.Scheduler;
 import dev.tessera.rpc.batch.BatchLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
@@ -37,16 +38,11 @@ public final class BlobQueues {
       AtomicInteger uploadGeneration,
       MeterRegistry metrics) {
     this.loop = loop;
+    Scheduler scheduler = loop.getScheduler();
     this.directory = directory;
-    context =
-        WriteContext.create(
-            loop,
-            client,
-            directory,
-            random,
-            uploadGeneration,
-            () -> loop.getPolicy().getDelayNanos() > 0);
-    WriteTargets health = context.health();
+    WriteTargets health = new WriteTargets(scheduler, client, directory);
+    VolumeSelector selector = new VolumeSelector(scheduler, directory, health, random);
+    context = new WriteContext(loop, client, directory, health, selector, uploadGeneration);
     smallWriter = new BlobWriter(context, "blobWrites", BlobRef.SLOTS_PER_BATCH, random, metrics);
     largeWriter = new BlobWriter(context, "largeBlobWrites", 1, random, metrics);
     smallReader = new BlobReader(loop, client, directory, mapRefresher, health, true, metrics);

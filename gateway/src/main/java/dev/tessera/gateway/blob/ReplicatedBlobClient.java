@@ -2,7 +2,6 @@ package dev.tessera.gateway.blob;
 
 import dev.tessera.cache.BlobCache;
 import dev.tessera.gateway.trace.RequestTrace;
-import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.AttachedBlob;
 import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
@@ -21,14 +20,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link BlobClient} of one event loop. It uses the cache and holds the leases itself. The
  * shortest blobs go through the shared queues while those delay them.
  */
-public final class ReplicatedBlobClient implements BlobClient, BodyClient {
+public final class ReplicatedBlobClient implements BlobClient {
   /** A download reads a blob of up to this size in one piece. */
   private static final int MAX_CACHED_LENGTH = 896 << 10;
 
@@ -131,14 +129,17 @@ public final class ReplicatedBlobClient implements BlobClient, BodyClient {
     return generations.beginUpload();
   }
 
-  @Override
-  public CompletableFuture<BlobRef> storeBody(ObjectKey key, byte[] body) {
-    return writeBlob(Unpooled.wrappedBuffer(body), key);
+  /**
+   * Leases the current upload generation for a blob that another gateway writes, and returns it.
+   */
+  public int leaseGeneration() {
+    generations.leaseCurrentGeneration();
+    return local.context.uploadGeneration().get();
   }
 
-  @Override
-  public void cacheBody(BlobRef blob, byte[] body) {
-    cache.put(blob, ByteBuffer.wrap(body));
+  /** Notes an upload generation that a storage node has reported to another gateway. */
+  public void raiseGeneration(int generation) {
+    local.context.uploadGeneration().accumulateAndGet(generation, Math::max);
   }
 
   /** Counts a read of a large blob. One that is read only once must not evict many small ones. */

@@ -123,7 +123,7 @@ final class WriteAttempt {
             batchId,
             lengths,
             payload,
-            small && context.isDeferrable().getAsBoolean(),
+            small && context.loop().getPolicy().getDelayNanos() > 0,
             cachesAll ? 0 : cachedSlots);
     var method = small ? BlobRpc.WRITE_SMALL_BLOBS : BlobRpc.WRITE_LARGE_BLOBS;
     CompletableFuture<WriteResult> call =

@@ -14,6 +14,7 @@ import dev.tessera.gateway.pool.OwnerTasks;
 import dev.tessera.gateway.pool.PoolMembership;
 import dev.tessera.gateway.pool.PoolQueues;
 import dev.tessera.gateway.pool.PoolServer;
+import dev.tessera.gateway.pool.PooledBlobClient;
 import dev.tessera.gateway.pool.ReceivedBlobs;
 import dev.tessera.gateway.pool.WriteRelayClient;
 import dev.tessera.protocol.cluster.ClusterMap;
@@ -49,7 +50,8 @@ public final class ClientFactory {
   /** The clients of one event loop that serves S3 requests. */
   public record Clients(MetadataClient metadata, BlobClient blobs) {}
 
-  private record DirectClients(ValidatingMetadataClient metadata, ReplicatedBlobClient blobs) {}
+  private record DirectClients(
+      BatchLoop loop, ValidatingMetadataClient metadata, ReplicatedBlobClient blobs) {}
 
   private final GroupDirectory directory;
   private final VolumeDirectory volumes;
@@ -97,7 +99,9 @@ public final class ClientFactory {
   public Clients createClients(Loop loop, SharedQueues shared) {
     DirectClients direct = createDirectClients(loop, shared);
     direct.metadata().joinPool(shared.pool(), receivedBlobs);
-    return new Clients(direct.metadata(), direct.blobs());
+    return new Clients(
+        direct.metadata(),
+        new PooledBlobClient(direct.loop(), shared.pool(), directory, direct.blobs()));
   }
 
   /** Returns a server that runs the tasks of other gateways on {@code loop}. */
@@ -113,13 +117,11 @@ public final class ClientFactory {
     BatchLoop batchLoop = BatchLoop.createLocal(loop.scheduler(), policy, metrics);
     MetadataQueues local =
         new MetadataQueues(batchLoop, loop.rpc(), directory, metadataCache, loop.random());
-    ValidatingMetadataClient metadata =
-        new ValidatingMetadataClient(local, shared.metadata(), loop.random(), metrics);
-    ReplicatedBlobClient blobs =
+    return new DirectClients(
+        batchLoop,
+        new ValidatingMetadataClient(local, shared.metadata(), loop.random(), metrics),
         new ReplicatedBlobClient(
-            createBlobQueues(loop, batchLoop), shared.blobs(), blobCache, metrics);
-    metadata.enableBodies(blobs);
-    return new DirectClients(metadata, blobs);
+            createBlobQueues(loop, batchLoop), shared.blobs(), blobCache, metrics));
   }
 
   private BlobQueues createBlobQueues(Loop loop, BatchLoop batchLoop) {

@@ -4,7 +4,6 @@ import dev.tessera.gateway.metadata.directory.DateLimits;
 import dev.tessera.gateway.metadata.directory.WriteDeadline;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
-import dev.tessera.protocol.metadata.Bodies;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
@@ -107,11 +106,6 @@ public interface MetadataClient {
 
   /** Returns whether a mutation may use the additions of wire format {@code version}. */
   boolean allowsWireVersion(int version);
-
-  /** Returns the length up to which a new object's content may be inline in its mutation. */
-  default int getMaxInlineLength() {
-    return Bodies.MAX_ROW_CONTENT_LENGTH;
-  }
 
   /**
    * Returns the wall clock reading {@code localMillis}, or the storage nodes' if it is wrong.

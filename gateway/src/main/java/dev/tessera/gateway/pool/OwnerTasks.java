@@ -1,6 +1,7 @@
 package dev.tessera.gateway.pool;
 
 import dev.tessera.gateway.blob.BlobReadListener;
+import dev.tessera.gateway.blob.BlobWriteListener;
 import dev.tessera.gateway.blob.ReplicatedBlobClient;
 import dev.tessera.gateway.metadata.ReadListener;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
@@ -15,10 +16,12 @@ import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.metadata.WriteRequest;
 import dev.tessera.protocol.metadata.WriteResult;
+import dev.tessera.protocol.pool.PoolRpc.BlobStored;
 import dev.tessera.protocol.pool.PoolRpc.Declined;
 import dev.tessera.protocol.pool.PoolRpc.Read;
 import dev.tessera.protocol.pool.PoolRpc.ReadResult;
 import dev.tessera.protocol.pool.PoolRpc.RelayWrite;
+import dev.tessera.protocol.pool.PoolRpc.StoreBlob;
 import dev.tessera.protocol.pool.PoolRpc.Task;
 import dev.tessera.protocol.pool.PoolRpc.WriteRelayed;
 import dev.tessera.rpc.Futures;
@@ -27,6 +30,7 @@ import dev.tessera.rpc.Scheduler;
 import dev.tessera.rpc.batch.BatchLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +75,7 @@ public final class OwnerTasks implements PoolServer.TaskRunner {
   public void startTask(Task task, Caller caller) {
     switch (task) {
       case Read read when canReachGroup(read.query().getStart()) -> startRead(read, caller);
+      case StoreBlob store when canReachGroup(store.key()) -> storeBlob(store, caller);
       case RelayWrite relay -> relayWrite(relay.call(), caller);
       default -> caller.completeTask(new Declined());
     }
@@ -84,6 +89,28 @@ public final class OwnerTasks implements PoolServer.TaskRunner {
   private void startRead(Read read, Caller caller) {
     OwnedRead owned = new OwnedRead(read, caller);
     metadata.startDirectRead(read.query(), owned);
+  }
+
+  private void storeBlob(StoreBlob store, Caller caller) {
+    blobs.raiseGeneration(store.minGeneration()); // Then the caller's lease covers the blob.
+    blobs.startWrite(
+        Unpooled.wrappedBuffer(store.data()),
+        new BlobWriteListener() {
+          @Override
+          public ObjectKey getKey() {
+            return store.key();
+          }
+
+          @Override
+          public void onBlobWritten(BlobRef blob) {
+            caller.completeTask(new BlobStored(blob));
+          }
+
+          @Override
+          public void onBlobWriteFailed(RuntimeException failure) {
+            caller.completeTask(new Declined());
+          }
+        });
   }
 
   private void relayWrite(MetadataRpc.WriteCall call, Caller caller) {

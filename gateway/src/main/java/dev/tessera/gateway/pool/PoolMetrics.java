@@ -27,11 +27,13 @@ final class PoolMetrics {
   private static final String COMPLETIONS_NAME = "tessera.pool.forwarded.tasks";
 
   private final Counter reads;
+  private final Counter blobs;
   private final Counter writes;
   private final Map<BypassReason, Counter> bypasses = new EnumMap<>(BypassReason.class);
 
   PoolMetrics(MeterRegistry metrics) {
     reads = metrics.counter(COMPLETIONS_NAME, "kind", "read");
+    blobs = metrics.counter(COMPLETIONS_NAME, "kind", "blob");
     writes = metrics.counter(COMPLETIONS_NAME, "kind", "write");
     for (BypassReason reason : BypassReason.values()) {
       bypasses.put(
@@ -45,6 +47,7 @@ final class PoolMetrics {
     Counter counter =
         switch (task) {
           case PoolRpc.Read _ -> reads;
+          case PoolRpc.StoreBlob _ -> blobs;
           case PoolRpc.RelayWrite _ -> writes;
         };
     counter.increment();

@@ -14,7 +14,6 @@ import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;
-import dev.tessera.protocol.metadata.Bodies;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
@@ -154,7 +153,9 @@ final class WarmUpCluster implements RpcClient {
           new MetadataRpc.ConfirmResponse(
               Collections.nCopies(confirmation.epochs().size(), MetadataRpc.EpochStatus.OPEN));
       case MetadataRpc.ReadRequest read -> refillEntries(read);
-      case MetadataRpc.WriteCall(WriteRequest write, _) -> applyRequest(write);
+      case MetadataRpc.WriteCall(WriteRequest write, _) ->
+          new WriteResult.Applied(
+              ++version, write.mutations().stream().map(this::applyMutation).toList(), List.of());
       case BlobRpc.WriteBlobs write ->
           new BlobRpc.WriteResult(BlobRpc.WriteStatus.STORED, write.generation());
       case BlobRpc.ReadBlobs read -> readBlobs(read.ranges());
@@ -219,22 +220,6 @@ final class WarmUpCluster implements RpcClient {
   private static ObjectPage.Entry createEntry(ObjectKey key, ObjectRecord object) {
     return new ObjectPage.Entry(
         Arrays.copyOfRange(key.bytes(), Long.BYTES, key.bytes().length), object.summary());
-  }
-
-  private WriteResult applyRequest(WriteRequest request) {
-    version++;
-    List<MutationResult> results = new ArrayList<>();
-    List<BlobRef> bodyBlobs = new ArrayList<>();
-    for (Mutation mutation : request.mutations()) {
-      byte[] body = Bodies.findBody(mutation);
-      if (body == null) {
-        results.add(applyMutation(mutation));
-      } else {
-        bodyBlobs.add(new BlobRef(1, 0, ThreadLocalRandom.current().nextLong(), body.length));
-        results.add(applyMutation(Bodies.replaceBody(mutation, bodyBlobs.getLast())));
-      }
-    }
-    return new WriteResult.Applied(version, results, List.of(), bodyBlobs);
   }
 
   private MutationResult applyMutation(Mutation mutation) {

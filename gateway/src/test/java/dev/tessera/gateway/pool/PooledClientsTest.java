@@ -3,10 +3,9 @@ package dev.tessera.gateway.pool;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessera.gateway.blob.BlobWriteListener;
 import dev.tessera.gateway.client.ClientFactory;
-import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.ReadListener;
-import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.gateway.metadata.directory.GroupDirectory;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
@@ -17,18 +16,14 @@ import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;
-import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.ContentRequest;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.protocol.metadata.MetadataRpc;
-import dev.tessera.protocol.metadata.Mutation;
-import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.Query;
 import dev.tessera.protocol.metadata.QueryResult;
 import dev.tessera.protocol.metadata.WitnessIdentity;
-import dev.tessera.protocol.metadata.WriteResult;
 import dev.tessera.protocol.object.Content;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.ObjectSummary;
@@ -77,13 +72,14 @@ class PooledClientsTest {
           .findFirst()
           .orElseThrow();
   private static final int BLOB_LENGTH = 5_000;
-  private static final BlobRef BODY_BLOB = new BlobRef(1, 0, 1, BLOB_LENGTH);
 
   private final VirtualScheduler scheduler = new VirtualScheduler();
   private final TestGateway front = new TestGateway(0);
   private final TestGateway owner = new TestGateway(1);
   private QueryResult stored = new QueryResult.Absent();
   private long writeCount;
+  private int storageGeneration = 5;
+  private boolean losesBlobResults;
   private int attachedBytes;
 
   @BeforeEach
@@ -106,24 +102,31 @@ class PooledClientsTest {
   }
 
   @Test
-  void relaysABodyOnceAndCachesItsBlobInBothGateways() {
-    byte[] body = new byte[BLOB_LENGTH];
-    Arrays.fill(body, (byte) 3);
-    MetadataClient metadata = front.clients.metadata();
-    CompletableFuture<MutationResult> result =
-        metadata.writeMutation(
-            new Mutation.PutObject(KEY, createObject(new Content(body, List.of())), Condition.NONE),
-            WriteSource.withoutClient(metadata.createDeadline()));
-    scheduler.advanceClock(50);
+  void storesABlobItselfIfTheOwnersResultIsLost() {
+    losesBlobResults = true;
+    BlobRef blob = writeBlob((byte) 1);
 
-    assertThat(result).isCompletedWithValue(MutationResult.OK);
-    assertThat(front.storageRequests).isEmpty();
-    assertThat(owner.storageRequests).singleElement().isInstanceOf(MetadataRpc.WriteCall.class);
-    for (TestGateway gateway : List.of(front, owner)) {
-      ByteBuf cached = gateway.clients.blobs().readBlob(BODY_BLOB, 0, BLOB_LENGTH).resultNow();
-      assertThat(ByteBufUtil.getBytes(cached)).isEqualTo(body);
-      cached.release();
-    }
+    assertThat(front.listBlobWrites())
+        .hasSize(NODES.size())
+        .allMatch(write -> write.batchId() == blob.getBatchId());
+    assertThat(owner.listBlobWrites())
+        .hasSize(NODES.size())
+        .noneMatch(write -> write.batchId() == blob.getBatchId());
+  }
+
+  @Test
+  void leasesTheGenerationOfTheOwnersBlobs() {
+    writeBlob((byte) 1);
+    assertThat(writeBlob((byte) 2).generation()).isEqualTo(5);
+    storageGeneration = 9;
+    front.clients.blobs().writeBlob(Unpooled.wrappedBuffer(new byte[BLOB_LENGTH]));
+    scheduler.advanceClock(50);
+    assertThat(front.listBlobWrites()).isNotEmpty().allMatch(write -> write.generation() == 5);
+
+    front.clients.blobs().beginUpload();
+    assertThat(writeBlob((byte) 3).generation()).isEqualTo(9);
+    scheduler.advanceClock(BlobRpc.LEASE_RENEWAL_MILLIS);
+    assertThat(front.storageRequests).contains(new BlobRpc.RetainBlobs(List.of(), 9));
   }
 
   /** A later epoch may have lost dates, which the caller would not apply to the result. */
@@ -139,21 +142,43 @@ class PooledClientsTest {
   private BlobRef writeBlob(byte value) {
     byte[] data = new byte[BLOB_LENGTH];
     Arrays.fill(data, value);
-    CompletableFuture<BlobRef> result =
-        owner.clients.blobs().writeBlob(Unpooled.wrappedBuffer(data), KEY);
-    scheduler.advanceClock(50);
+    CompletableFuture<BlobRef> result = new CompletableFuture<>();
+    front
+        .clients
+        .blobs()
+        .startWrite(
+            Unpooled.wrappedBuffer(data),
+            new BlobWriteListener() {
+              @Override
+              public ObjectKey getKey() {
+                return KEY;
+              }
+
+              @Override
+              public void onBlobWritten(BlobRef blob) {
+                result.complete(blob);
+              }
+
+              @Override
+              public void onBlobWriteFailed(RuntimeException failure) {
+                result.completeExceptionally(failure);
+              }
+            });
+    scheduler.advanceClock(losesBlobResults ? 2 * OwnerChannel.TASK_TIMEOUT_MILLIS : 50);
     return result.resultNow();
   }
 
   private void storeObject(BlobRef blob) {
     writeCount++;
-    ObjectRecord object = createObject(new Content(new byte[0], List.of(blob)));
+    ObjectRecord object =
+        new ObjectRecord(
+            new ObjectSummary(blob.length(), 0, "etag" + writeCount),
+            new Content(new byte[0], List.of(blob)),
+            List.of(),
+            List.of(),
+            null,
+            null);
     stored = new QueryResult.FoundObject(ObjectRecord.CODEC.encode(object));
-  }
-
-  private ObjectRecord createObject(Content content) {
-    ObjectSummary summary = new ObjectSummary(BLOB_LENGTH, 0, "etag" + writeCount);
-    return new ObjectRecord(summary, content, List.of(), List.of(), null, null);
   }
 
   private QueryResult readMetadata() {
@@ -224,6 +249,13 @@ class PooledClientsTest {
       server = factory.createPoolServer(loop, shared);
     }
 
+    List<BlobRpc.WriteBlobs> listBlobWrites() {
+      return storageRequests.stream()
+          .filter(BlobRpc.WriteBlobs.class::isInstance)
+          .map(BlobRpc.WriteBlobs.class::cast)
+          .toList();
+    }
+
     @Override
     @SuppressWarnings("unchecked") // Each request type has one response type.
     public <Q, R> CompletableFuture<R> call(
@@ -248,17 +280,18 @@ class PooledClientsTest {
                 Collections.nCopies(confirmation.epochs().size(), MetadataRpc.EpochStatus.OPEN));
         case MetadataRpc.ReadRequest _ ->
             new MetadataRpc.ReadResponse(version, List.of(stored), true);
-        case BlobRpc.WriteBlobs _ -> new BlobRpc.WriteResult(BlobRpc.WriteStatus.STORED, 0);
-        case MetadataRpc.WriteCall _ ->
-            new WriteResult.Applied(
-                version + 1, List.of(MutationResult.OK), List.of(), List.of(BODY_BLOB));
+        case BlobRpc.WriteBlobs _ ->
+            new BlobRpc.WriteResult(BlobRpc.WriteStatus.STORED, storageGeneration);
         case BlobRpc.RetainBlobs _ -> Empty.INSTANCE;
         default -> throw new RpcException(RpcException.Code.INVALID, "request=" + request);
       };
     }
 
     private PoolRpc.ResultBatch exchangeTasks(PoolRpc.TaskBatch batch) {
-      List<PoolRpc.Completion> completions = owner.server.exchangeTasks(batch).completions();
+      List<PoolRpc.Completion> completions =
+          new ArrayList<>(owner.server.exchangeTasks(batch).completions());
+      completions.removeIf(
+          completion -> losesBlobResults && completion.result() instanceof PoolRpc.BlobStored);
       for (PoolRpc.Completion completion : completions) {
         if (completion.result() instanceof PoolRpc.ReadResult read) {
           attachedBytes += read.blobData().length;

@@ -24,7 +24,6 @@ import dev.tessera.metadata.leader.move.RangeMover;
 import dev.tessera.metadata.leader.tenant.TenantMaintenance;
 import dev.tessera.metadata.leader.term.LeaderTerm;
 import dev.tessera.metadata.leader.term.ReplicaRpc;
-import dev.tessera.metadata.leader.write.BodyStage;
 import dev.tessera.metadata.leader.write.WritePipeline;
 import dev.tessera.metadata.leader.write.WriteQueue;
 import dev.tessera.metadata.state.ApplyResult;
@@ -64,7 +63,6 @@ public final class GroupLeader {
   private final LeaderTerm term;
   private final WriteQueue queue = new WriteQueue();
   private final WriteFence fence;
-  private final BodyStage bodyStage;
   private final EpochSupervisor epochs;
   private final RangeMover mover;
   private final VersionExpiry versionExpiry;
@@ -82,7 +80,6 @@ public final class GroupLeader {
     recentWrites.startTerm(term.getTerm());
     this.fence = new WriteFence(recentWrites, term.getNode().self().id(), clockId);
     this.term = term;
-    this.bodyStage = new BodyStage(term, this::addToQueue);
     this.versionExpiry = new VersionExpiry(term, this::writeMutations);
     this.epochs = new EpochSupervisor(term, new Events());
     this.mover = new RangeMover(term, epochs, recentWrites);
@@ -170,22 +167,19 @@ public final class GroupLeader {
   }
 
   public CompletableFuture<WriteResult> enqueueWrite(WriteRequest request, boolean deferrable) {
-    return term.getLog().isDiskExhausted()
-        ? failedFuture(createExhaustedException())
-        : bodyStage.addRequest(request, deferrable);
-  }
-
-  public CompletableFuture<Empty> releaseKey(ObjectKey key, long arrivalNanos) {
-    fence.releaseKey(key, arrivalNanos);
-    return completedFuture(Empty.INSTANCE);
-  }
-
-  private CompletableFuture<WriteResult> addToQueue(WriteRequest request, boolean deferrable) {
+    if (term.getLog().isDiskExhausted()) {
+      return failedFuture(createExhaustedException());
+    }
     CompletableFuture<WriteResult> result = queue.addRequest(request, deferrable);
     if (pipeline != null) {
       pipeline.requestBatch();
     }
     return result;
+  }
+
+  public CompletableFuture<Empty> releaseKey(ObjectKey key, long arrivalNanos) {
+    fence.releaseKey(key, arrivalNanos);
+    return completedFuture(Empty.INSTANCE);
   }
 
   /**

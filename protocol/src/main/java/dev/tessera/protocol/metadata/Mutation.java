@@ -77,10 +77,6 @@ public sealed interface Mutation {
     public PutObject withEventType(EventType newType) {
       return new PutObject(key, object, condition, newType);
     }
-
-    public PutObject withObject(ObjectRecord newObject) {
-      return new PutObject(key, newObject, condition, eventType);
-    }
   }
 
   /**

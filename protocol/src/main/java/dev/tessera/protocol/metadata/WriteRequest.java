@@ -38,9 +38,6 @@ public record WriteRequest(
      */
     public static final long UNORDERED_STAMP = Long.MAX_VALUE;
 
-    /** For a mutation whose {@linkplain Bodies body} the leader could not store. It is stale. */
-    public static final Origin DECLINED = new Origin(0, null, Long.MIN_VALUE);
-
     public Origin(long firstVersion, @Nullable Invocation invocation, long stamp) {
       this(firstVersion, invocation, stamp, null);
     }

@@ -22,9 +22,4 @@ public record Content(byte[] inlineBytes, List<BlobRef> blobs, @Nullable Encrypt
   public Content withEncryption(@Nullable Encryption newEncryption) {
     return new Content(inlineBytes, blobs, newEncryption);
   }
-
-  /** Returns this content with its bytes in {@code blob}, or without bytes if that is null. */
-  public Content withOnlyBlob(@Nullable BlobRef blob) {
-    return new Content(new byte[0], blob == null ? List.of() : List.of(blob), encryption);
-  }
 }

@@ -1,5 +1,6 @@
 package dev.tessera.protocol.pool;
 
+import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.ContentRequest;
 import dev.tessera.protocol.metadata.MetadataRpc.WriteCall;
@@ -48,6 +49,7 @@ public final class PoolRpc {
       return FIXED_BYTES
           + switch (this) {
             case Read _ -> 0;
+            case StoreBlob store -> store.data().length;
             case RelayWrite relay ->
                 relay.call().request().mutations().stream()
                     .mapToLong(Mutation::estimateBytes)
@@ -65,6 +67,14 @@ public final class PoolRpc {
   @Tag(1)
   public record Read(Query query, int groupId, int epoch, @Nullable ContentRequest content)
       implements Task {}
+
+  /**
+   * A blob for the object at {@code key}.
+   *
+   * @param minGeneration the upload generation that the caller has leased
+   */
+  @Tag(2)
+  public record StoreBlob(ObjectKey key, int minGeneration, byte[] data) implements Task {}
 
   /** A request of the caller, which the owner sends to the group's leader unchanged. */
   @Tag(3)
@@ -88,6 +98,10 @@ public final class PoolRpc {
   @Tag(2)
   public record ReadResult(QueryResult result, @Nullable BlobRef blob, byte[] blobData)
       implements TaskResult {}
+
+  /** {@code blob} is durable. */
+  @Tag(3)
+  public record BlobStored(BlobRef blob) implements TaskResult {}
 
   /** The leader's response. */
   @Tag(4)

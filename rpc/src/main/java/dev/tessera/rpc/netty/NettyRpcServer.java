@@ -130,7 +130,7 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
     channel.config().setAutoRead(true);
   }
 
-  @Nullable Registration<?, ?> findRegistration(int methodId) {
+  private @Nullable Registration<?, ?> findRegistration(int methodId) {
     return methodId < METHOD_ID_LIMIT ? registrations.get(methodId) : null;
   }
 

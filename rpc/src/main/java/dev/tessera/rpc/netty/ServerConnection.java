@@ -254,7 +254,7 @@ final class ServerConnection extends FrameReader {
     });
   }
 
-  static RpcException convertFailure(RpcMethod<?, ?> method, Throwable failure) {
+  private static RpcException convertFailure(RpcMethod<?, ?> method, Throwable failure) {
     return switch (failure) {
       case RpcException exception -> exception;
       case RejectedExecutionException _ ->

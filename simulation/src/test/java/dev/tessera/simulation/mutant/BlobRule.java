@@ -1,12 +1,9 @@
 package dev.tessera.simulation.mutant;
 
 import static dev.tessera.simulation.Invariant.CORRECT_RESULT;
-import static dev.tessera.simulation.Invariant.DURABLE_BODY;
 import static dev.tessera.simulation.Invariant.LIVENESS;
-import static dev.tessera.simulation.Invariant.P2_FRESHNESS;
 import static dev.tessera.simulation.Invariant.REFERENCED_BLOB_RETAINED;
 import static dev.tessera.simulation.Scenario.ALL_FAULTS;
-import static dev.tessera.simulation.Scenario.BODIES;
 import static dev.tessera.simulation.Scenario.MOVES;
 import static dev.tessera.simulation.mutant.Patch.replaceValue;
 import static dev.tessera.simulation.mutant.Patch.skipStatement;
@@ -30,10 +27,7 @@ enum BlobRule implements Rule {
   BATCH_ADDS_BACK_REFERENCES(
       skipStatement("BlobChanges", "BackReferences.addRows(owner, blobs, changes);")),
   IMPORT_ADDS_BACK_REFERENCES(
-      skipStatement("StateTransition", "BackReferences.addImportedRows(changes);")),
-  BODY_AWAITS_EVERY_REPLICA(replaceValue("WriteAttempt", "waitingNodes.isEmpty()", "true")),
-  DECLINED_BODY_IS_STALE(skipStatement("BodyStage", "origins.set(index, Origin.DECLINED);")),
-  COPIES_SHARE_BODY_BLOBS(replaceValue("BodyStage", "pendingResult != null", "false"));
+      skipStatement("StateTransition", "BackReferences.addImportedRows(changes);"));
 
   static final Area AREA =
       new Area(
@@ -44,10 +38,7 @@ enum BlobRule implements Rule {
               new Mutant(REPLACED_BLOBS_QUEUED, MOVES, LIVENESS),
               new Mutant(MISSED_DELETIONS_DELIVERED, ALL_FAULTS, LIVENESS),
               new Mutant(BATCH_ADDS_BACK_REFERENCES, MOVES, REFERENCED_BLOB_RETAINED),
-              new Mutant(IMPORT_ADDS_BACK_REFERENCES, MOVES, REFERENCED_BLOB_RETAINED),
-              new Mutant(BODY_AWAITS_EVERY_REPLICA, BODIES, DURABLE_BODY),
-              new Mutant(DECLINED_BODY_IS_STALE, BODIES, DURABLE_BODY),
-              new Mutant(COPIES_SHARE_BODY_BLOBS, BODIES, P2_FRESHNESS)),
+              new Mutant(IMPORT_ADDS_BACK_REFERENCES, MOVES, REFERENCED_BLOB_RETAINED)),
           List.of());
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.

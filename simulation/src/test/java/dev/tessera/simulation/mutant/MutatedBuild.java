@@ -37,7 +37,6 @@ final class MutatedBuild extends ClassLoader {
           Path.of("../coordinator/src/main/java/dev/tessera/coordinator/placement"),
           Path.of("../witness/src/main/java"),
           Path.of("../gateway/src/main/java/dev/tessera/gateway/metadata"),
-          Path.of("../gateway/src/main/java/dev/tessera/gateway/blob"),
           Path.of("../gateway/src/main/java/dev/tessera/gateway/pool"));
   private static final Pattern COPIED_CLASS_NAMES =
       Pattern.compile(

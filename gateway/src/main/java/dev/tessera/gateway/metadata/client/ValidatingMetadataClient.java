@@ -1,8 +1,5 @@
 package dev.tessera.gateway.metadata.client;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.tessera.gateway.blob.BodyClient;
 import dev.tessera.gateway.metadata.MetadataClient;
 import dev.tessera.gateway.metadata.PrefixWatcher;
 import dev.tessera.gateway.metadata.ReadListener;
@@ -21,8 +18,6 @@ import dev.tessera.gateway.pool.PoolQueues;
 import dev.tessera.gateway.pool.PooledReads;
 import dev.tessera.gateway.pool.ReceivedBlobs;
 import dev.tessera.protocol.KeyRange;
-import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.protocol.metadata.Bodies;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
@@ -44,9 +39,6 @@ import org.jspecify.annotations.Nullable;
 /** The {@link MetadataClient} of one event loop. */
 public final class ValidatingMetadataClient implements MetadataClient, OwnerTasks.DirectMetadata {
 
-  /** Temporary, for the comparison in journal/bodies-through-the-leader.md. */
-  private static final boolean SENDS_BODIES = !Boolean.getBoolean("tessera.storesBlobsFirst");
-
   private final GroupDirectory directory;
   private final MetadataCache cache;
   private final ValidatedReads reads;
@@ -54,7 +46,6 @@ public final class ValidatingMetadataClient implements MetadataClient, OwnerTask
   private final PrefixWatcher watcher;
   private final BatchLoop localLoop;
   private @Nullable PooledReads pooledReads;
-  private @Nullable BodyClient bodyClient;
 
   /**
    * Creates a client that must be used on the scheduler of {@code local}.
@@ -75,19 +66,6 @@ public final class ValidatingMetadataClient implements MetadataClient, OwnerTask
   /** Sends the reads that start from now on to their owners, while {@code pool} has any. */
   public void joinPool(PoolQueues pool, ReceivedBlobs blobs) {
     pooledReads = new PooledReads(localLoop, pool, directory, blobs, reads::startRead);
-  }
-
-  /** Lets mutations have {@link Bodies}. {@code blobs} belongs to the same event loop. */
-  public void enableBodies(BodyClient blobs) {
-    bodyClient = blobs;
-    writes.setBodyClient(blobs);
-  }
-
-  @Override
-  public int getMaxInlineLength() {
-    return bodyClient != null && SENDS_BODIES && allowsWireVersion(Bodies.WIRE_VERSION)
-        ? Bodies.MAX_LENGTH
-        : Bodies.MAX_ROW_CONTENT_LENGTH;
   }
 
   @Override
@@ -152,16 +130,13 @@ public final class ValidatingMetadataClient implements MetadataClient, OwnerTask
 
   @Override
   public void cacheWrites(WriteRequest request, WriteResult.Applied result) {
-    List<@Nullable BlobRef> bodyBlobs = result.matchBodyBlobs(request);
     for (int index = 0; index < request.mutations().size(); index++) {
-      Mutation mutation = request.mutations().get(index);
-      BlobRef bodyBlob = bodyBlobs.get(index);
-      if (bodyBlob != null) {
-        requireNonNull(bodyClient).cacheBody(bodyBlob, requireNonNull(Bodies.findBody(mutation)));
-        mutation = Bodies.replaceBody(mutation, bodyBlob);
-      }
       if (result.isStoredAsSent(index)) {
-        cacheWrite(request.groupId(), result.version(), mutation, result.results().get(index));
+        cacheWrite(
+            request.groupId(),
+            result.version(),
+            request.mutations().get(index),
+            result.results().get(index));
       }
     }
   }

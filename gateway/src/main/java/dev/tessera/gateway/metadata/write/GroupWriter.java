@@ -4,8 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tessera.gateway.hedge.HedgePolicy;
 import dev.tessera.gateway.metadata.directory.GroupCalls;
-import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.protocol.metadata.Bodies;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
@@ -18,7 +16,6 @@ import dev.tessera.rpc.batch.BatchQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One batch loop's writes to one group. A batch is one {@link WriteRequest}, which is repeated
@@ -26,10 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupWriter {
   private static final BatchQueue.Kind KIND =
-      new BatchQueue.Kind("writes", /* hasWrites= */ true, 512 << 10, 16);
-
-  /** A byte of a log entry costs the group as much as this many of a body. */
-  private static final int METADATA_WEIGHT = 8;
+      new BatchQueue.Kind("writes", /* hasWrites= */ true, 256 << 10, 4);
 
   /** A write this close to its deadline fails alone, so that it cannot expire its whole batch. */
   private static final long MIN_REMAINING_MILLIS = 1_000;
@@ -47,13 +41,8 @@ final class GroupWriter {
     this.clientId = clientId;
     this.policy = calls.createPolicy(HedgePolicy.WRITE_HEDGE_MILLIS);
     this.queue =
-        new BatchQueue<>(calls.getLoop(), KIND, GroupWriter::computeWeight, this::sendBatch);
-  }
-
-  private static int computeWeight(PendingWrite write) {
-    byte[] body = Bodies.findBody(write.mutation());
-    int bodyLength = body == null ? 0 : body.length;
-    return METADATA_WEIGHT * (write.mutation().estimateBytes() - bodyLength) + bodyLength;
+        new BatchQueue<>(
+            calls.getLoop(), KIND, write -> write.mutation().estimateBytes(), this::sendBatch);
   }
 
   void addWrite(PendingWrite write) {
@@ -125,7 +114,7 @@ final class GroupWriter {
         result -> {
           finished.complete(Empty.INSTANCE);
           if (result instanceof WriteResult.Applied applied) {
-            completeWrites(writes, applied, applied.matchBodyBlobs(request), createdNanos);
+            completeWrites(writes, applied, createdNanos);
           } else {
             writes.forEach(this::failWrite);
           }
@@ -140,10 +129,7 @@ final class GroupWriter {
   }
 
   private void completeWrites(
-      List<PendingWrite> writes,
-      WriteResult.Applied result,
-      List<@Nullable BlobRef> bodyBlobs,
-      long createdNanos) {
+      List<PendingWrite> writes, WriteResult.Applied result, long createdNanos) {
     calls
         .getDirectory()
         .getCommittedVersions()
@@ -152,15 +138,11 @@ final class GroupWriter {
       PendingWrite write = writes.get(index);
       MutationResult mutationResult = result.results().get(index);
       boolean isSuperseded = result.supersededIndexes().contains(index);
-      BlobRef bodyBlob = bodyBlobs.get(index);
       calls
           .getLoop()
           .deliverResult(
               write.executor(),
-              () ->
-                  write
-                      .listener()
-                      .onResult(mutationResult, result.version(), isSuperseded, bodyBlob));
+              () -> write.listener().onResult(mutationResult, result.version(), isSuperseded));
     }
   }
 

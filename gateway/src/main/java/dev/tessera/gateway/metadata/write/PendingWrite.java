@@ -1,11 +1,9 @@
 package dev.tessera.gateway.metadata.write;
 
-import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.WriteRequest;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a write in a {@link GroupWriter}, which gives it exactly one outcome.
@@ -27,10 +25,8 @@ record PendingWrite(
      *
      * @param version the batch, or 0 if the result is that of an earlier copy of the request
      * @param isSuperseded whether the mutation's object is not stored as sent after that batch
-     * @param bodyBlob the durable copy of the mutation's body, or null if the leader has made none
      */
-    void onResult(
-        MutationResult result, long version, boolean isSuperseded, @Nullable BlobRef bodyBlob);
+    void onResult(MutationResult result, long version, boolean isSuperseded);
 
     /** The attempt may or may not have committed. */
     void onTimeout();

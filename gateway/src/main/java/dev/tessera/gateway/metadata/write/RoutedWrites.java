@@ -1,9 +1,7 @@
 package dev.tessera.gateway.metadata.write;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.gateway.blob.BodyClient;
 import dev.tessera.gateway.metadata.BucketClosedException;
 import dev.tessera.gateway.metadata.ClientConnection;
 import dev.tessera.gateway.metadata.MetadataClient;
@@ -17,13 +15,10 @@ import dev.tessera.gateway.trace.RequestTrace;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.Versions;
-import dev.tessera.protocol.blob.BlobRef;
-import dev.tessera.protocol.metadata.Bodies;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
 import dev.tessera.protocol.metadata.WriteRequest;
-import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.batch.RequestMeter;
 import io.micrometer.core.instrument.Counter;
@@ -52,7 +47,6 @@ public final class RoutedWrites {
   private final CommitListener commitListener;
   private final Counter repeatedWrites;
   private final Counter overtakenWrites;
-  private @Nullable BodyClient bodyClient;
   private int pendingCount;
 
   /** Some buckets whose writes have returned a version. No bucket loses its versioning. */
@@ -74,11 +68,6 @@ public final class RoutedWrites {
     this.calls = localQueues.getCalls();
     this.meter = calls.getLoop().getMeter();
     this.commitListener = commitListener;
-  }
-
-  /** Lets mutations have bodies. */
-  public void setBodyClient(BodyClient bodyClient) {
-    this.bodyClient = bodyClient;
   }
 
   /** See {@link MetadataClient#startWrite}. */
@@ -195,16 +184,7 @@ public final class RoutedWrites {
     }
 
     @Override
-    public final void onResult(
-        MutationResult result, long version, boolean isSuperseded, @Nullable BlobRef bodyBlob) {
-      byte[] body = Bodies.findBody(mutation);
-      if (body != null && bodyBlob != null) {
-        requireNonNull(bodyClient).cacheBody(bodyBlob, body);
-        mutation = Bodies.replaceBody(mutation, bodyBlob); // Also for the next attempt.
-      } else if (body != null && result.status() == MutationStatus.STALE_STAMP) {
-        storeDeclinedBody(body);
-        return;
-      }
+    public final void onResult(MutationResult result, long version, boolean isSuperseded) {
       switch (result.status()) {
         case WRONG_RANGE -> rerouteLater(groupId);
         case STALE_STAMP, BATCH_FULL, OVERTAKEN -> repeatWrite(result.status(), version);
@@ -230,19 +210,6 @@ public final class RoutedWrites {
     public final void onTimeout() {
       recordWriteEnd();
       listener.onWriteFailed(GroupCalls.createTimeoutException(mutation.key()));
-    }
-
-    private void storeDeclinedBody(byte[] body) {
-      Futures.onComplete(
-          requireNonNull(bodyClient).storeBody(mutation.key(), body),
-          blob -> {
-            mutation = Bodies.replaceBody(mutation, blob);
-            sendAttempt();
-          },
-          failure -> {
-            recordWriteEnd();
-            listener.onWriteFailed((RuntimeException) Futures.unwrap(failure));
-          });
     }
 
     private void repeatWrite(MutationStatus status, long version) {

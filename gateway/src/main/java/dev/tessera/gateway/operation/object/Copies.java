@@ -173,10 +173,7 @@ public record Copies(Store store, MultipartUploads uploads) {
                 store,
                 request,
                 new UploadOperation.Input(
-                    bytes,
-                    PayloadDigests.createUnchecked(algorithm),
-                    NewObject.createLimits(store),
-                    sourceId)));
+                    bytes, PayloadDigests.createUnchecked(algorithm), NewObject.LIMITS, sourceId)));
   }
 
   public CompletableFuture<S3Response> copyPart(Request request) {

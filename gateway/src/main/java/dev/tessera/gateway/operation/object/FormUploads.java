@@ -99,7 +99,7 @@ public record FormUploads(Store store, Authenticator authenticator) {
             new ContentWriter.Limits(
                 policy.minFileBytes(),
                 Math.min(policy.maxFileBytes(), ContentWriter.MAX_LENGTH),
-                store.metadata().getMaxInlineLength()));
+                NewObject.LIMITS.inlineBytes()));
     return target
         .upload(store, request, input)
         .thenApply(commit -> {

@@ -33,9 +33,8 @@ record NewObject(
     List<Attribute> tags,
     Condition condition,
     @Nullable ObjectLock lock) {
-  static ContentWriter.Limits createLimits(Store store) {
-    return ContentWriter.Limits.ofInlineThreshold(store.metadata().getMaxInlineLength());
-  }
+  /** An object up to 1 KiB is stored in its metadata record, without a blob. */
+  static final ContentWriter.Limits LIMITS = ContentWriter.Limits.ofInlineThreshold(1024);
 
   /** Returns the object that the {@code result} of {@link #createMutation} has stored. */
   static ObjectRecord getCommittedObject(Mutation mutation, MutationResult result) {

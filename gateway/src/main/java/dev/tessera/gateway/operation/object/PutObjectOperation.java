@@ -40,7 +40,7 @@ public final class PutObjectOperation extends UploadOperation {
         new Input(
             request.exchange.getBody(),
             BodyReader.createUploadDigests(request, null),
-            NewObject.createLimits(store)));
+            NewObject.LIMITS));
   }
 
   @Override

@@ -128,8 +128,6 @@ public final class WriteFence {
     Origin origin = request.findOrigin(index);
     if (origin == null || origin.stamp() == Origin.UNORDERED_STAMP) {
       return Decision.PASS;
-    } else if (origin.stamp() == Origin.DECLINED.stamp()) {
-      return Decision.STALE;
     }
     Arrival arrival = origin.arrival();
     if (arrival != null && arrival.leaderId() != leaderId) {

@@ -5,7 +5,6 @@ import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.protocol.cluster.Bucket;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.GroupPlacement;
-import dev.tessera.protocol.metadata.BodyStore;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.raft.AcceptanceTerms;
 import dev.tessera.rpc.FailFastClient;
@@ -53,7 +52,6 @@ public record NodeContext(
     RandomGenerator random,
     MeterRegistry metrics,
     IntSupplier stolenCpuPercent,
-    BodyStore bodyStore,
     WebhookClient webhooks,
     Supplier<CompletableFuture<List<Bucket>>> bucketLister) {
   public NodeContext {
@@ -61,8 +59,8 @@ public record NodeContext(
   }
 
   /**
-   * Creates a context whose listings and scans run on {@code readExecutor}, without stolen time,
-   * blobs and webhooks.
+   * Creates a context whose listings and scans run on {@code readExecutor}, without stolen time and
+   * webhooks.
    */
   public NodeContext(
       NodeRef self,
@@ -89,7 +87,6 @@ public record NodeContext(
         random,
         metrics,
         () -> 0,
-        BodyStore.NONE,
         WebhookClient.NONE,
         NodeContext::failListing);
   }

@@ -16,7 +16,6 @@ import dev.tessera.metadata.state.query.ReadLimits;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.ErasureState;
 import dev.tessera.protocol.cluster.Webhook;
-import dev.tessera.protocol.metadata.BodyStore;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.notification.EventMessage;
 import dev.tessera.protocol.notification.ObjectEvent;
@@ -104,7 +103,6 @@ class EventDeliveryTest {
             new SplittableRandom(1),
             metrics,
             () -> 0,
-            BodyStore.NONE,
             webhooks,
             CompletableFuture::new);
     LeaderTerm term = TestLeader.createTerm(group, node, () -> {});
