@@ -3,7 +3,7 @@
 **Problem.** On [96 machines](time-with-cache-pools.md), a read took 19 ms in its gateway at 400,000/s, against 5 in independent clusters. With 32 gateways, a third of the reads found a stale entry, and so waited for two flushes: a validation's, and then a refill's.
 Refilling every read had been faster (538,000 against 500,000/s), but sends a viral key's reads to storage.
 
-**Result.** Reads with a second round trip after their validation fell from 31% to under 2%. **That did not make the fleet faster,** because its storage nodes were the limit, and other causes of second round trips grew at the same time. So a busy group now keeps its validations.
+**Result.** Reads with a second round trip after their validation fell from 32% to 1%. **That did not make the fleet faster,** because its storage nodes were the limit, and other causes of second round trips grew at the same time. So a busy group now keeps its validations.
 
 ## Which reads skip the validation
 
@@ -18,9 +18,10 @@ Refilling every read had been faster (538,000 against 500,000/s), but sends a vi
 
 | Least stale share that skips the validation | Hits | Second round trips | Mean read, ms | Storage's queries per request | A gateway's packets per request |
 |---|--:|--:|--:|--:|--:|
-| Never | 31% | 31% | 8.0 | 0.52 | 0.61 |
-| A half | 10% | 5.0% | 6.1 | 0.65 | 0.60 |
-| **A quarter** | 4% | 1.4% | 5.8 | 0.71 | 0.56 |
+| Never | 31% | 32% | 8.0 | 0.52 | 0.66 |
+| **Three quarters, for a busy group** | 29% | 28% | 7.8 | 0.53 | 0.66 |
+| A half | 10% | 4.2% | 6.0 | 0.66 | 0.64 |
+| **A quarter, for the others** | 3% | 1.1% | 5.8 | 0.71 | 0.59 |
 
 ## How a refill becomes conditional
 
@@ -39,19 +40,19 @@ Per request, with frame headers and without TLS. The calls and bytes are from th
 | Between a gateway and the cluster | Calls | Bytes sent | Bytes received |
 |---|--:|--:|--:|
 | Blobs of refills: 0.29 | | | 1,840 |
-| Bodies of writes: 0.09 | | 570 | |
-| Listing pages: 0.07 | | | 161 |
+| Blobs of writes: 0.09, in three copies | 0.12 | 1,700 | 2 |
+| Listing pages: 0.07 | | | 158 |
 | The rest of refills | 0.27 | 57 | 44 |
-| The rest of writes, without SDK headers | 0.07 | about 13 | 3 |
+| The rest of writes, without SDK headers | 0.07 | 14 | 2 |
 | Confirmations | 0.24 | 7 | 5 |
-| Validations | 0.03 | 1 | 2 |
+| Validations | 0.03 | 1 | 1 |
 
-Real processes with the main mix exchanged 1,180 and 3,730 bytes with their clients. So of about 7,600 bytes in a gateway's network, objects' bytes are about four fifths. I built none of these:
+Real processes with the main mix exchanged 1,180 and 3,730 bytes with their clients. So of about 8,700 bytes in a gateway's network, objects' bytes are about four fifths. Sending a body once, through the leader, cost storage too much. I built none of these:
 
 | Idea | Most that it could save |
 |---|---|
 | A changed page as a delta | 2% of the bytes |
-| Shared key prefixes in requests | 0.4% |
+| Shared key prefixes in requests | 0.3% |
 | Fewer response headers | Each one is in S3's documented responses. |
 | Confirmations inside refills | No packet. A quarter of the calls, whose cost was spread thinly over a flat profile. |
 
@@ -70,7 +71,7 @@ Halving the delay on the fleet lowered the peak by a tenth.
 
 ## What storage pays for each batch
 
-One cell on four shared cores, with three busy groups, at 2,500 and 8,000 requests/s. One run each, so these are proportions.
+One cell on four shared cores, with three busy groups whose leaders stored the bodies, at 2,500 and 8,000 requests/s. One run each, so these are proportions.
 
 | For each | CPU time, µs | Rate on a fleet's node, per second |
 |---|--:|--:|
