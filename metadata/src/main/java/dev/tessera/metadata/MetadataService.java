@@ -99,9 +99,7 @@ public final class MetadataService {
                         : 0)));
     server.register(MetadataRpc.CONFIRM, request -> completedFuture(confirmEpochs(request)));
     server.register(MetadataRpc.FENCE, request -> completedFuture(fenceEpoch(request)));
-    server.register(
-        ReplicaRpc.READ_STOLEN_TIME,
-        _ -> completedFuture(new ReplicaRpc.StolenTime(node.stolenCpuPercent().getAsInt())));
+
     server.register(
         ReplicaRpc.READ_WALL_CLOCK,
         _ -> completedFuture(new ReplicaRpc.ClockReading(node.wallClock().millis())));

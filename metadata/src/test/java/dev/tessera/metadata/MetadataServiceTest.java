@@ -66,7 +66,6 @@ class MetadataServiceTest implements Scheduler, RpcServer, RpcClient {
                 InstantSource.system(),
                 new Random(1),
                 new SimpleMeterRegistry(),
-                () -> 0,
                 WebhookClient.NONE,
                 CompletableFuture::new));
     service.start(this);

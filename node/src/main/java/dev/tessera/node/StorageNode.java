@@ -225,8 +225,7 @@ public final class StorageNode extends NodeCommand {
         node.shareServerLoop(),
         disk.self(),
         (long) (TABLE_HEAP_SHARE * Runtime.getRuntime().maxMemory()));
-    StolenTimeMeter stolenTime = new StolenTimeMeter();
-    loop.scheduler().execute(() -> stolenTime.startSampling(loop.scheduler()));
+
     int readThreadCount = computeReadThreadCount();
     MetadataService metadata =
         new MetadataService(
@@ -243,7 +242,6 @@ public final class StorageNode extends NodeCommand {
                 InstantSource.system(),
                 loop.random(),
                 node.getMeters(),
-                stolenTime::getPercent,
                 new HttpWebhookClient(coordinator::findWebhook, HttpWebhookClient.DEFAULT_TIMEOUT),
                 coordinator.createBucketRegistry(loop.scheduler())::listBuckets));
     localBlobs.thenAccept(metadata::setLocalBlobs);

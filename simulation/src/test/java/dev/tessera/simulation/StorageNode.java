@@ -41,16 +41,10 @@ final class StorageNode extends WitnessNode implements RaftHost {
 
   private MetadataService service;
   private GroupHost groupHost;
-  private int stolenCpuPercent;
 
   StorageNode(Cluster cluster, String address) {
     super(cluster, address);
     nodeId = cluster.allocateNodeId();
-  }
-
-  /** Changes only what the node measures, and not its speed. */
-  void setStolenCpuPercent(int percent) {
-    stolenCpuPercent = percent;
   }
 
   static ObjectRowCache createRowCache() {
@@ -89,7 +83,6 @@ final class StorageNode extends WitnessNode implements RaftHost {
                 wallClock,
                 simulator.splitRandom(),
                 cluster.getMetrics(),
-                () -> stolenCpuPercent,
                 cluster.getWebhooks(),
                 // No simulated bucket is deleted for good.
                 () ->

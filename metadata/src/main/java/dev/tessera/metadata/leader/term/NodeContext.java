@@ -17,7 +17,6 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  *     not wait behind
  * @param wallClock one vote on the time of retention, expiry and the gateways' timestamps
  * @param random used on {@code scheduler} only
- * @param stolenCpuPercent how much of the CPU time that the machine has recently needed its
- *     hypervisor has given to others
  * @param bucketLister a linearizable read of the coordinators' buckets
  */
 public record NodeContext(
@@ -51,17 +48,13 @@ public record NodeContext(
     InstantSource wallClock,
     RandomGenerator random,
     MeterRegistry metrics,
-    IntSupplier stolenCpuPercent,
     WebhookClient webhooks,
     Supplier<CompletableFuture<List<Bucket>>> bucketLister) {
   public NodeContext {
     rpc = FailFastClient.wrapClient(scheduler, rpc);
   }
 
-  /**
-   * Creates a context whose listings and scans run on {@code readExecutor}, without stolen time and
-   * webhooks.
-   */
+  /** Creates a context whose listings and scans run on {@code readExecutor}, without webhooks. */
   public NodeContext(
       NodeRef self,
       Scheduler scheduler,
@@ -86,7 +79,6 @@ public record NodeContext(
         wallClock,
         random,
         metrics,
-        () -> 0,
         WebhookClient.NONE,
         NodeContext::failListing);
   }

@@ -22,14 +22,7 @@ public final class ReplicaRpc {
   public static final RpcMethod<DigestRequest, SegmentDigest> READ_SEGMENT_DIGEST =
       RpcMethod.of(160, "readSegmentDigest", DigestRequest.class, SegmentDigest.class);
 
-  /** From a leader that is slow, or is not the preferred replica. Needs wire version 4. */
-  public static final RpcMethod<Empty, StolenTime> READ_STOLEN_TIME =
-      RpcMethod.of(163, "readStolenTime", Empty.class, StolenTime.class);
-
   private ReplicaRpc() {}
-
-  /** See {@link NodeContext#stolenCpuPercent}. */
-  public record StolenTime(int percent) {}
 
   /** A segment of the move {@code id}, on the source's replica of {@code nodeId}. */
   public record DigestRequest(int nodeId, MoveState.MoveId id, int segmentIndex) {}

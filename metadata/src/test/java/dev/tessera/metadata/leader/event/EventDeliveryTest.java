@@ -102,7 +102,6 @@ class EventDeliveryTest {
             () -> Instant.ofEpochMilli(wallClockMillis),
             new SplittableRandom(1),
             metrics,
-            () -> 0,
             webhooks,
             CompletableFuture::new);
     LeaderTerm term = TestLeader.createTerm(group, node, () -> {});
