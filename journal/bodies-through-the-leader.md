@@ -1,6 +1,6 @@
 # Small blobs through the group's leader
 
-**Built in e459baed and b90924e3, measured, and removed by the commit "Store small blobs from the gateway again".**
+**Built in e459baed and b90924e3, measured, and removed in cbf1991a.**
 
 **Problem.** A small PUT takes two serial steps from its gateway: 48 ms for the blob and 63 ms for the commit [on a fleet](time-with-cache-pools.md). The gateway also sends the bytes three times, and its network was the limit.
 

@@ -54,7 +54,10 @@ The same test for 300 s, before and after:
 | 150 ms; 60, the same | 1.8, 2.5 | 15.0, 11.0 | 85, 81 |
 | 100 and 10 ms; 200, the same | 0.5, 1.0 | 9.6, 12.0 | 136, 179 |
 
-The median pays for the tail, most of all for the clients of a fast gateway. The last two rows did not improve, and the last became worse. They and the fourth are KI-91.
+The median pays for the tail, most of all for the clients of a fast gateway. The last two rows did not improve, and the last became worse. They are KI-91.
+
+When other changes shifted the random numbers, the third row had a write of 5.8 s. It had been overtaken while it held a reservation: the hedge of its first attempt arrived after that attempt's result, and the leader took the copy's stored result for the end of the write.
+The fence now recognizes such a copy. Over six seeds of each of the first four rows, the writes over 5 s fell from 9 to none, and the longest took 4.8 s.
 
 On real processes, one run each of the command above, on a machine that other work kept overloaded. The checker exempts one of the six faults, in which a majority may be down.
 

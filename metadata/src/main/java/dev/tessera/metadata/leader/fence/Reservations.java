@@ -1,7 +1,10 @@
 package dev.tessera.metadata.leader.fence;
 
+import dev.tessera.protocol.metadata.WriteRequest;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /**
  * Holds back the newer writes of a key while a write with a stale stamp is on its way to its
@@ -51,6 +54,20 @@ final class Reservations {
 
   private final Map<Long, KeyReservations> reservationsByHash = new HashMap<>();
 
+  /** Until when the hedges of the requests that have reserved a key are recognized, ascending. */
+  private final SequencedMap<WriteRequest.Id, Long> endNanosByRequest = new LinkedHashMap<>();
+
+  private long lastExpiryNanos;
+
+  /** Notes a request that has a committed result, and whose stale writes hold reservations. */
+  void addRejectedRequest(WriteRequest.Id id) {
+    endNanosByRequest.putLast(id, lastExpiryNanos + WriteRequest.LIFETIME_MILLIS * 1_000_000);
+  }
+
+  boolean isRejectedRequest(WriteRequest.Id id) {
+    return !endNanosByRequest.isEmpty() && endNanosByRequest.containsKey(id);
+  }
+
   boolean blocksWrite(long[] hashes, long firstVersion, long arrivalNanos) {
     for (int index = 0; index < hashes.length && !reservationsByHash.isEmpty(); index++) {
       KeyReservations key = reservationsByHash.get(hashes[index]);
@@ -94,6 +111,10 @@ final class Reservations {
   }
 
   void removeExpiredReservations(long nowNanos) {
+    lastExpiryNanos = nowNanos;
+    while (!endNanosByRequest.isEmpty() && endNanosByRequest.firstEntry().getValue() <= nowNanos) {
+      endNanosByRequest.pollFirstEntry();
+    }
     for (KeyReservations key : reservationsByHash.values()) {
       key.hasExactLimits &=
           !key.reservationsByHolder.values().removeIf(held -> held.endNanos() <= nowNanos);

@@ -50,7 +50,8 @@ public final class WriteFence {
   }
 
   /** A write that has reserved its keys, and the index of its result. */
-  private record ReservedWrite(int requestIndex, int mutationIndex, long[] hashes, long holder) {}
+  private record ReservedWrite(
+      WriteRequest.Id requestId, int requestIndex, int mutationIndex, long[] hashes, long holder) {}
 
   /**
    * A batch without a result. The writes that have passed fence others at once, but enter the
@@ -111,6 +112,8 @@ public final class WriteFence {
           && applied.version() != 0
           && applied.results().get(write.mutationIndex()).status() == MutationStatus.STALE_STAMP)) {
         reservations.releaseKeys(write.hashes(), write.holder());
+      } else {
+        reservations.addRejectedRequest(write.requestId());
       }
     }
   }
@@ -128,6 +131,8 @@ public final class WriteFence {
     Origin origin = request.findOrigin(index);
     if (origin == null || origin.stamp() == Origin.UNORDERED_STAMP) {
       return Decision.PASS;
+    } else if (reservations.isRejectedRequest(request.id())) {
+      return Decision.STALE; // This copy gets the stored result, and must not end a reservation.
     }
     Arrival arrival = origin.arrival();
     if (arrival != null && arrival.leaderId() != leaderId) {
@@ -209,7 +214,9 @@ public final class WriteFence {
           isEarly ? Long.MAX_VALUE : maxFirstVersion,
           arrival == null ? Long.MAX_VALUE : maxArrivalNanos,
           Reservations.computeEndNanos(nowNanos, needsOrder ? ageNanos : 0));
-      batch.reservedWrites().add(new ReservedWrite(requestIndex, index, hashes.checked(), holder));
+      batch
+          .reservedWrites()
+          .add(new ReservedWrite(request.id(), requestIndex, index, hashes.checked(), holder));
       return Decision.STALE;
     }
     reservations.releaseKeys(hashes.checked(), holder);

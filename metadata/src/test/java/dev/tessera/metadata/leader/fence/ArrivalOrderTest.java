@@ -66,6 +66,7 @@ class ArrivalOrderTest {
     int clockId = CLOCK_ID;
     int processingMillis;
     boolean isCheckOnly;
+    boolean isCopy;
     Invocation invocation;
 
     Write(Mutation mutation) {
@@ -94,7 +95,7 @@ class ArrivalOrderTest {
           List.of(
               new WriteRequest(
                   1,
-                  new WriteRequest.Id(2, ++requestSequence),
+                  new WriteRequest.Id(2, isCopy ? requestSequence : ++requestSequence),
                   Long.MAX_VALUE,
                   List.of(mutation),
                   List.of(
@@ -344,6 +345,21 @@ class ArrivalOrderTest {
     assertThat(newer.send()).isEqualTo(STALE_STAMP);
     assertThat(stale.send()).isEqualTo(OK);
     assertThat(newer.send()).isEqualTo(OK);
+  }
+
+  @Test
+  void keepsAReservationWhenAHedgeOfItsRequestArrives() {
+    long stamp = group.getState().version();
+    new Write("concurrent").send();
+    Write stale = new Write("stale");
+    for (boolean isCopy : List.of(false, true)) {
+      stale.stamp = stamp;
+      stale.isCopy = isCopy;
+      assertThat(stale.send()).isEqualTo(STALE_STAMP);
+    }
+    advanceClock(300);
+
+    assertThat(new Write("newer").send()).isEqualTo(STALE_STAMP);
   }
 
   @Test

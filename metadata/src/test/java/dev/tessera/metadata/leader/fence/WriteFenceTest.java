@@ -35,6 +35,7 @@ class WriteFenceTest {
       new WriteFence(recentWrites, /* leaderId= */ 1, /* clockId= */ 1);
 
   private final Map<Long, WriteRequest> requestsByVersion = new HashMap<>();
+  private long requestSequence;
 
   @BeforeEach
   void restoreReplica() {
@@ -224,7 +225,7 @@ class WriteFenceTest {
     WriteRequest request =
         new WriteRequest(
             1,
-            new WriteRequest.Id(1, version),
+            new WriteRequest.Id(1, ++requestSequence),
             0,
             List.of(mutation),
             List.of(new WriteRequest.Origin(firstVersion, null, stamp)));
