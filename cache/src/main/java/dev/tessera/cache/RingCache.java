@@ -1,7 +1,10 @@
 package dev.tessera.cache;
 
 import java.lang.foreign.Arena;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +27,8 @@ public final class RingCache {
   private static final int MIN_CHUNKS_PER_SHARD = 8;
   private static final int SLOTS_PER_BUCKET = 8;
   private static final int NO_SLOT = -1;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   // An entry is the three fields below, the key, and space for the value.
   private static final int KEY_LENGTH_OFFSET = 0;
@@ -196,7 +201,7 @@ public final class RingCache {
     private int findSlot(byte[] key, long hash) {
       int start = getBucketStart(hash);
       for (int slot = start; slot < start + 2 * SLOTS_PER_BUCKET; slot += 2) {
-        if (isLiveWithHash(slot, hash) && getKey(slots[slot + 1]).equals(ByteBuffer.wrap(key))) {
+        if (isLiveWithHash(slot, hash) && hasKey(slots[slot + 1], key)) {
           return slot;
         }
       }
@@ -251,9 +256,22 @@ public final class RingCache {
           Thread::startVirtualThread);
     }
 
-    private ByteBuffer getKey(long position) {
-      return getChunk(position)
-          .slice(getOffset(position) + KEY_OFFSET, getField(position, KEY_LENGTH_OFFSET));
+    /** Compares in place, because two buffers for each lookup would be 4% of all allocation. */
+    private boolean hasKey(long position, byte[] key) {
+      ByteBuffer chunk = getChunk(position);
+      int offset = getOffset(position);
+      if (chunk.getInt(offset + KEY_LENGTH_OFFSET) != key.length) {
+        return false;
+      }
+      long difference = 0;
+      int index = 0;
+      for (; index + Long.BYTES <= key.length; index += Long.BYTES) {
+        difference |= chunk.getLong(offset + KEY_OFFSET + index) ^ (long) WORDS.get(key, index);
+      }
+      for (; index < key.length; index++) {
+        difference |= chunk.get(offset + KEY_OFFSET + index) ^ key[index];
+      }
+      return difference == 0;
     }
 
     private int getField(long position, int fieldOffset) {

@@ -14,20 +14,26 @@ import org.jspecify.annotations.Nullable;
  * one character per byte.
  */
 public final class RequestHeaders {
-  // The offsets of one header in the array of all offsets.
+  // The fields of one header in the array of all offsets.
   private static final int NAME_START = 0;
   private static final int NAME_LENGTH = 1;
   private static final int VALUE_START = 2;
   private static final int VALUE_LENGTH = 3;
-  private static final int OFFSETS_PER_HEADER = 4;
+  private static final int NAME_HASH = 4;
+  private static final int OFFSETS_PER_HEADER = 5;
 
   private byte[] bytes;
   private int byteCount;
   private int[] offsets;
   private int headerCount;
 
-  /** Bit n is set if a name's length modulo 64 may be n. It answers most failing lookups. */
-  private long nameLengthBits;
+  /**
+   * A Bloom filter of the names, with one bit in each word. It answers most failing lookups without
+   * the arrays, which leave the CPU caches while a request waits.
+   */
+  private long lowFilterBits;
+
+  private long highFilterBits;
 
   public RequestHeaders() {
     this(new byte[0], 0);
@@ -99,14 +105,29 @@ public final class RequestHeaders {
 
   /** Returns the first index from {@code startIndex} on that has {@code name}, or -1. */
   public int findIndex(CharSequence name, int startIndex) {
-    if ((nameLengthBits & (1L << name.length())) != 0) {
+    int length = name.length();
+    int hash = length == 0 ? 0 : hashName(length, name.charAt(length / 2), name.charAt(length - 1));
+    if ((lowFilterBits & selectLowBit(hash)) != 0 && (highFilterBits & selectHighBit(hash)) != 0) {
       for (int index = startIndex; index < headerCount; index++) {
-        if (hasName(index, name)) {
+        if (getOffset(index, NAME_HASH) == hash && hasName(index, name)) {
           return index;
         }
       }
     }
     return -1;
+  }
+
+  /** Ignores the case of the characters, of which it takes the low five bits. */
+  private static int hashName(int length, int middleCharacter, int lastCharacter) {
+    return (length << 10 | (middleCharacter & 0x1f) << 5 | (lastCharacter & 0x1f)) * 0x9e3779b9;
+  }
+
+  private static long selectLowBit(int hash) {
+    return 1L << (hash >>> 26);
+  }
+
+  private static long selectHighBit(int hash) {
+    return 1L << (hash >>> 20);
   }
 
   public boolean contains(CharSequence name) {
@@ -187,7 +208,12 @@ public final class RequestHeaders {
     offsets[base + NAME_LENGTH] = nameEnd - nameStart;
     offsets[base + VALUE_START] = valueStart;
     offsets[base + VALUE_LENGTH] = valueEnd - valueStart;
-    nameLengthBits |= 1L << (nameEnd - nameStart);
+    int length = nameEnd - nameStart;
+    int hash =
+        length == 0 ? 0 : hashName(length, bytes[nameStart + length / 2], bytes[nameEnd - 1]);
+    offsets[base + NAME_HASH] = hash;
+    lowFilterBits |= selectLowBit(hash);
+    highFilterBits |= selectHighBit(hash);
   }
 
   private int getOffset(int index, int field) {

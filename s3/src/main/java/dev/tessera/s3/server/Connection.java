@@ -67,6 +67,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   /** Null unless a body is incomplete. */
   private @Nullable ReceiveWatermark watermark;
 
+  /** From the current head, which is read while it is still in the CPU caches. */
+  private boolean requestsKeepAlive;
+
   private long wireLength;
   private long readStopNanos;
 
@@ -360,7 +363,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
             && !overLimit
             && !malformed
             && !listener.draining
-            && current.getRequest().isKeepAlive();
+            && requestsKeepAlive;
     body.abortReads(DISCONNECTED);
     ByteBuf content = response.content;
     if (response.stream != null) {
@@ -555,6 +558,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   private Exchange startExchange(RequestHead head, long bodyLength) {
     timeout.recordProgress();
     wireLength = bodyLength;
+    requestsKeepAlive = head.isKeepAlive();
     exchange =
         new Exchange(
             this,

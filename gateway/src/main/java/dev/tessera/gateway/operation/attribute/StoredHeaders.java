@@ -82,13 +82,13 @@ public final class StoredHeaders {
 
   /** Sets the stored headers, then the {@code response-*} overrides of {@code request}. */
   public static void applyHeaders(
-      List<Attribute> stored, S3Request request, boolean isSigned, S3Response response) {
+      List<Attribute> stored, S3Request request, boolean isSigned, boolean isFromBrowser, S3Response response) {
     boolean notModified = response.getStatus() == 304;
     if (!notModified) {
       response.setHeader(HttpHeaderNames.CONTENT_TYPE, DEFAULT_CONTENT_TYPE);
     }
     // Without either header, a browser keeps the response for a tenth of the object's age.
-    if (isFromBrowser(request)
+    if (isFromBrowser
         && stored.stream().noneMatch(header -> header.name().equals("expires"))
         && request.getParameter("response-expires") == null) {
       response.setHeader(
@@ -116,9 +116,10 @@ public final class StoredHeaders {
   }
 
   /** Other clients would take a default for the object's own header, and store it with a copy. */
-  private static boolean isFromBrowser(S3Request request) {
+  public static boolean isFromBrowser(S3Request request) {
+    AsciiString agent = request.headers().getView(HttpHeaderNames.USER_AGENT);
     return !request.headers().contains(HttpHeaderNames.AUTHORIZATION)
-        || request.headers().get(HttpHeaderNames.USER_AGENT, "").startsWith("Mozilla/");
+        || (agent != null && agent.startsWith("Mozilla/"));
   }
 
   /** A client that copies an object sends back the result of {@link #encodeNonAscii}. */

@@ -7,6 +7,7 @@ import dev.tessera.gateway.encryption.DataKey;
 import dev.tessera.gateway.metadata.ReadListener;
 import dev.tessera.gateway.metadata.directory.DateLimits;
 import dev.tessera.gateway.operation.request.DataKeys;
+import dev.tessera.gateway.operation.attribute.StoredHeaders;
 import dev.tessera.gateway.operation.request.ObjectLookup;
 import dev.tessera.gateway.operation.request.ReadOperation;
 import dev.tessera.gateway.operation.request.Request;
@@ -55,6 +56,7 @@ public final class GetObjectOperation extends ReadOperation
   private final Preconditions preconditions;
   private final @Nullable String range;
   private final boolean includesChecksum;
+  private final boolean isFromBrowser;
 
   private State state = State.PROCESSING;
   private int readAttemptCount = 1;
@@ -70,6 +72,7 @@ public final class GetObjectOperation extends ReadOperation
     versionId = VersionHeaders.findVersionId(request.head);
     preconditions = Preconditions.ofRead(request.head);
     range = request.head.getHeader(HttpHeaderNames.RANGE);
+    isFromBrowser = StoredHeaders.isFromBrowser(request.head);
     includesChecksum =
         AsciiString.contentEqualsIgnoreCase(
             request.head.headers().getView(AmzHeaders.CHECKSUM_MODE), "ENABLED");
@@ -148,10 +151,10 @@ public final class GetObjectOperation extends ReadOperation
     if (request.operation == Operation.GET_OBJECT_ATTRIBUTES) {
       request.sendResponse(ObjectAttributes.createResponse(request, object, isModified));
     } else if (!isModified) {
-      request.sendResponse(ObjectHeaders.createNotModified(request, object));
+      request.sendResponse(ObjectHeaders.createNotModified(request, object, isFromBrowser));
     } else {
       ByteRange partial = ObjectHeaders.findRange(request.head, range, object);
-      S3Response head = ObjectHeaders.createHead(request, object, partial, includesChecksum);
+      S3Response head = ObjectHeaders.createHead(request, object, partial, includesChecksum, isFromBrowser);
       if (request.operation == Operation.HEAD_OBJECT) {
         request.sendResponse(head);
         return;
