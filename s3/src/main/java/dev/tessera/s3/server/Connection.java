@@ -72,15 +72,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
 
   private long wireLength;
   private long readStopNanos;
-
-  /** Whether the connection has room for input. */
   private boolean reading = true;
-
-  /** Whether it waits in the loop's {@link BulkReadQueue}. */
-  private boolean awaitsBulkRead;
-
-  /** The bytes that the current read has added to an unfinished body. */
-  private int readBodyByteCount;
 
   private boolean writing;
   private boolean moving;
@@ -210,12 +202,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (!loop.bulkReads.recordRead(readBodyByteCount) && !awaitsBulkRead) {
-      awaitsBulkRead = true;
-      loop.bulkReads.addWaiter(this::endBulkReadWait);
-      updateAutoRead();
-    }
-    readBodyByteCount = 0;
     updateWatermark();
     updateReading();
   }
@@ -230,15 +216,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
       watermark.adjustTo(0);
       watermark = null;
     }
-  }
-
-  private void endBulkReadWait() {
-    awaitsBulkRead = false;
-    updateAutoRead();
-  }
-
-  private void updateAutoRead() {
-    channel.config().setAutoRead(reading && !awaitsBulkRead);
   }
 
   @Override
@@ -335,7 +312,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
       } else if (exchange != null && !exchange.getBody().isReceived()) {
         exchange.recordHold(System.nanoTime() - readStopNanos);
       }
-      updateAutoRead();
+      channel.config().setAutoRead(shouldRead);
     }
   }
 
@@ -359,11 +336,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     current.responseStarted = true;
     socket.recordResponse();
     current.keepAlive =
-        bodyCanBeDiscarded
-            && !overLimit
-            && !malformed
-            && !listener.draining
-            && requestsKeepAlive;
+        bodyCanBeDiscarded && !overLimit && !malformed && !listener.draining && requestsKeepAlive;
     body.abortReads(DISCONNECTED);
     ByteBuf content = response.content;
     if (response.stream != null) {
@@ -506,7 +479,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   }
 
   private boolean isMovable() {
-    return exchange == null && !suspended && !awaitsBulkRead;
+    return exchange == null && !suspended;
   }
 
   /** Runs {@code task} on the connection's loop, even if that changes meanwhile. */
@@ -585,7 +558,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     if (current.getRequest().mayWrite()) {
       current.recordContent(content.readableBytes(), loop.stalls);
     }
-    readBodyByteCount = isLast ? 0 : readBodyByteCount + content.readableBytes();
     body.addContent(content, isLast);
     if (body.isReceived() && current.responseWritten) {
       finishExchange(current);

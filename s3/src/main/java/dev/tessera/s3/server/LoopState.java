@@ -27,7 +27,6 @@ final class LoopState {
   final LongSupplier busyNanos;
   final ResponseEncoder encoder = new ResponseEncoder();
   final LoopStalls stalls = new LoopStalls(System.nanoTime());
-  final BulkReadQueue bulkReads;
   private final AtomicLong requestCount = new AtomicLong();
   private final AtomicLong servedConnectionCount = new AtomicLong();
   private final long firstRequestId = new SecureRandom().nextLong();
@@ -39,10 +38,6 @@ final class LoopState {
     this.eventLoop = eventLoop;
     this.index = index;
     this.handler = handler;
-    // Unlike a plain task, a timer runs only after the loop has polled its sockets again.
-    bulkReads =
-        new BulkReadQueue(
-            task -> eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS), System::nanoTime);
     eventLoop.scheduleWithFixedDelay(
         () -> stalls.recordTick(System.nanoTime()),
         LoopStalls.TICK_MILLIS,

@@ -15,7 +15,7 @@ final class ReceiveWatermark {
   static final IntegerUnixChannelOption SO_RCVLOWAT =
       new IntegerUnixChannelOption("SO_RCVLOWAT", /* level= */ 1, /* optname= */ 18);
 
-  /** Below a {@linkplain BulkReadQueue#MIN_BULK_READ_BYTES bulk read}. */
+  /** About 17 packets, and well within a connection's first receive window. */
   static final int MAX_BYTES = 24 << 10;
 
   /** A shorter remainder saves too few reads to pay for two system calls and a timer. */

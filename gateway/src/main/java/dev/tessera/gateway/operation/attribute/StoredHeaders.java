@@ -82,7 +82,11 @@ public final class StoredHeaders {
 
   /** Sets the stored headers, then the {@code response-*} overrides of {@code request}. */
   public static void applyHeaders(
-      List<Attribute> stored, S3Request request, boolean isSigned, boolean isFromBrowser, S3Response response) {
+      List<Attribute> stored,
+      S3Request request,
+      boolean isSigned,
+      boolean isFromBrowser,
+      S3Response response) {
     boolean notModified = response.getStatus() == 304;
     if (!notModified) {
       response.setHeader(HttpHeaderNames.CONTENT_TYPE, DEFAULT_CONTENT_TYPE);

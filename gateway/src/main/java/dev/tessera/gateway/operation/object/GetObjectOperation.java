@@ -6,8 +6,8 @@ import dev.tessera.gateway.blob.BlobMissingException;
 import dev.tessera.gateway.encryption.DataKey;
 import dev.tessera.gateway.metadata.ReadListener;
 import dev.tessera.gateway.metadata.directory.DateLimits;
-import dev.tessera.gateway.operation.request.DataKeys;
 import dev.tessera.gateway.operation.attribute.StoredHeaders;
+import dev.tessera.gateway.operation.request.DataKeys;
 import dev.tessera.gateway.operation.request.ObjectLookup;
 import dev.tessera.gateway.operation.request.ReadOperation;
 import dev.tessera.gateway.operation.request.Request;
@@ -154,7 +154,8 @@ public final class GetObjectOperation extends ReadOperation
       request.sendResponse(ObjectHeaders.createNotModified(request, object, isFromBrowser));
     } else {
       ByteRange partial = ObjectHeaders.findRange(request.head, range, object);
-      S3Response head = ObjectHeaders.createHead(request, object, partial, includesChecksum, isFromBrowser);
+      S3Response head =
+          ObjectHeaders.createHead(request, object, partial, includesChecksum, isFromBrowser);
       if (request.operation == Operation.HEAD_OBJECT) {
         request.sendResponse(head);
         return;

@@ -27,13 +27,18 @@ final class ObjectHeaders {
 
   static S3Response createNotModified(Request request, ObjectRecord object, boolean isFromBrowser) {
     S3Response response = createResponse(request, 304, object);
-    StoredHeaders.applyHeaders(object.headers(), request.head, request.accessKey != null, isFromBrowser, response);
+    StoredHeaders.applyHeaders(
+        object.headers(), request.head, request.accessKey != null, isFromBrowser, response);
     return response;
   }
 
   /** Returns a response without a body. {@code partial} is the result of {@link #findRange}. */
   static S3Response createHead(
-      Request request, ObjectRecord object, @Nullable ByteRange partial, boolean includesChecksum, boolean isFromBrowser) {
+      Request request,
+      ObjectRecord object,
+      @Nullable ByteRange partial,
+      boolean includesChecksum,
+      boolean isFromBrowser) {
     S3Request head = request.head;
     ObjectSummary summary = object.summary();
     int partNumber = findPartNumber(head);
@@ -42,7 +47,8 @@ final class ObjectHeaders {
     boolean isPartial = partial != null && partial.length() > 0;
     S3Response response = createResponse(request, isPartial ? 206 : 200, object);
     response.setHeader(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
-    StoredHeaders.applyHeaders(object.headers(), head, request.accessKey != null, isFromBrowser, response);
+    StoredHeaders.applyHeaders(
+        object.headers(), head, request.accessKey != null, isFromBrowser, response);
     if (isPartial) {
       response.setHeader(HttpHeaderNames.CONTENT_RANGE, range.formatContentRange(summary.size()));
     }
