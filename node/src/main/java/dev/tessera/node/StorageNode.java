@@ -122,6 +122,10 @@ public final class StorageNode extends NodeCommand {
         node.openDisk(
             diskSettings.nodeDirectory(),
             RaftSettings.of(serviceCacheBytes - rowCacheBytes, snapshotInterval));
+    CompletableFuture<BlobService> blobService = new CompletableFuture<>();
+    // In reverse order: the groups are handed over, the server closes, and then the stores do.
+    node.getLifecycle().addShutdownStep(() -> blobService.thenAccept(BlobService::closeDisks));
+    node.getLifecycle().addShutdownStep(node.getServer());
     RpcLoop controlLoop = node.startLoop("control");
     CoordinatorClient coordinator = node.createCoordinatorClient(controlLoop, disk.self());
     StateFiles stateFiles = StateFiles.open(disk.dataDirectory());
@@ -153,6 +157,7 @@ public final class StorageNode extends NodeCommand {
       BlobService blobs =
           startBlobs(node, disk, diskSettings, coordinator, controlLoop, serviceCacheBytes, tasks);
       erasure.addPart(blobs::getErasureReport);
+      blobService.complete(blobs);
       localBlobs.complete(blobs.getLocalBlobs());
     }
     coordinator.start();

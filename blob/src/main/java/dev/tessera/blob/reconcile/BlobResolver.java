@@ -83,7 +83,7 @@ public record BlobResolver(LocalReplica replica, BucketLister bucketLister) {
     List<BlobRef> garbage = result.listBlobs(BlobDecision.DELETE);
     if (!garbage.isEmpty()) {
       source.checkHistory();
-      replica.deleteBlobs(garbage, /* areOrphans= */ !hasPeerTombstones);
+      replica.deleteBlobs(garbage);
     }
     List<BlobRef> fetchedBlobs = result.listBlobs(BlobDecision.FETCH);
     replica.fetchAbsentBlobs(filterByState(fetchedBlobs, states, BlobState.ABSENT));

@@ -17,12 +17,8 @@ public interface LocalReplica {
   /** Looks for the bytes of {@code blobs}, which have tombstones here. */
   CopyFinder.Result findCopies(List<BlobRef> blobs) throws InterruptedException;
 
-  /**
-   * Deletes {@code blobs}. Their bytes stay until a download has had time to lease them.
-   *
-   * @param areOrphans false if a peer has deleted them first
-   */
-  void deleteBlobs(List<BlobRef> blobs, boolean areOrphans);
+  /** Deletes {@code blobs}. Their bytes stay until a download has had time to lease them. */
+  void deleteBlobs(List<BlobRef> blobs);
 
   /** Has the repair copy those of {@code blobs} that are still absent. */
   void fetchAbsentBlobs(List<BlobRef> blobs);

@@ -19,7 +19,7 @@ import java.util.List;
 final class OrphanSweep {
   /** Decides about blobs, and returns those that need another attempt. */
   interface Resolver {
-    List<BlobRef> resolveBlobs(ReferenceSource source, Collection<BlobRef> blobs)
+    List<BlobRef> resolveBlobs(ReferenceSource source, Collection<BlobRef> blobs, boolean isAudit)
         throws InterruptedException;
   }
 
@@ -83,7 +83,7 @@ final class OrphanSweep {
       IndexChunk chunk = IndexChunk.read(index, spans, source.getMaxBlobCount());
       source.visitReferences(
           chunk.spans(), page -> page.forEach(found -> chunk.storedBlobs().remove(found.blob())));
-      resolver.resolveBlobs(source, chunk.storedBlobs());
+      resolver.resolveBlobs(source, chunk.storedBlobs(), /* isAudit= */ true);
       spans = BlobSpan.startAllAt(spans, chunk.next());
     }
   }
@@ -105,7 +105,7 @@ final class OrphanSweep {
             }
           }
           if (differingBlobs.size() >= source.getMaxBlobCount()) {
-            resolveBlobs(differingBlobs);
+            resolveBlobs(differingBlobs, isAudit);
           }
         };
     if (isAudit) {
@@ -114,13 +114,13 @@ final class OrphanSweep {
       source.visitReferences(chunk.spans(), visitor);
     }
     differingBlobs.addAll(chunk.storedBlobs());
-    resolveBlobs(differingBlobs);
+    resolveBlobs(differingBlobs, isAudit);
     return chunk;
   }
 
   /** Empties {@code blobs}. The watermark stays below each one that remains undecided. */
-  private void resolveBlobs(List<BlobRef> blobs) throws InterruptedException {
-    List<BlobRef> undecided = resolver.resolveBlobs(source, blobs);
+  private void resolveBlobs(List<BlobRef> blobs, boolean isAudit) throws InterruptedException {
+    List<BlobRef> undecided = resolver.resolveBlobs(source, blobs, isAudit);
     undecided.forEach(blob -> index.lowerSweptGeneration(blob.volumeId(), blob.generation()));
     hasUndecidedBlobs |= !undecided.isEmpty();
     blobs.clear();

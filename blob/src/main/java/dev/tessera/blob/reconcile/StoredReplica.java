@@ -6,13 +6,11 @@ import dev.tessera.blob.repair.RepairService;
 import dev.tessera.blob.store.BlobState;
 import dev.tessera.blob.store.BlobStore;
 import dev.tessera.protocol.blob.BlobRef;
-import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.Set;
 
 /** The {@link LocalReplica} in a node's store. Thread-safe. */
-record StoredReplica(BlobStore store, RepairService repair, Leases leases, Counter orphanCounter)
-    implements LocalReplica {
+record StoredReplica(BlobStore store, RepairService repair, Leases leases) implements LocalReplica {
   @Override
   public List<BlobState> readStates(List<BlobRef> blobs) {
     return store.getIndex().readStates(blobs);
@@ -29,11 +27,9 @@ record StoredReplica(BlobStore store, RepairService repair, Leases leases, Count
   }
 
   @Override
-  public void deleteBlobs(List<BlobRef> blobs, boolean areOrphans) {
+  public void deleteBlobs(List<BlobRef> blobs) {
     leases.startGracePeriod(blobs);
-    if (areOrphans) {
-      orphanCounter.increment(blobs.size());
-    }
+
     store.getIndex().deleteBlobs(blobs, leases::isRetained);
   }
 

@@ -81,6 +81,10 @@ public final class VolumeReconciler {
   private final DanglingReferences danglingReferences;
   private final Counter roundCounter;
   private final Counter referenceCounter;
+  private final Counter sweptOrphanCounter;
+
+  /** Also counts the blobs of objects that were deleted just before, which look the same. */
+  private final Counter auditedOrphanCounter;
 
   /** {@link CorruptRecords#getLossCount} before the last complete check of the lost records. */
   private long checkedLossCount = NO_LOSS_COUNT;
@@ -100,13 +104,12 @@ public final class VolumeReconciler {
     this.repair = repair;
     this.blockedSnapshots = blockedSnapshots;
     index = store.getIndex();
-    resolver =
-        new BlobResolver(
-            new StoredReplica(store, repair, leases, metrics.counter("tessera.blob.orphans")),
-            bucketLister);
+    resolver = new BlobResolver(new StoredReplica(store, repair, leases), bucketLister);
     checks = new VolumeChecks(index);
     danglingReferences = repair.getDanglingReferences();
     roundCounter = metrics.counter("tessera.blob.orphan.rounds");
+    sweptOrphanCounter = metrics.counter("tessera.blob.orphans", "found_by", "sweep");
+    auditedOrphanCounter = metrics.counter("tessera.blob.orphans", "found_by", "audit");
     referenceCounter = metrics.counter("tessera.blob.listed.references");
   }
 
@@ -289,7 +292,7 @@ public final class VolumeReconciler {
       return;
     }
     OrphanSweep.resetWatermarksAfterRecovery(index, map.computeRecoveryHash());
-    OrphanSweep sweep = new OrphanSweep(index, source, this::resolveOrRetry);
+    OrphanSweep sweep = new OrphanSweep(index, source, this::resolveOrphans);
     try {
       sweep.sweepVolumes(
           volumes.stream().map(Volume::id).sorted().toList(), source.getFencedGeneration());
@@ -361,7 +364,7 @@ public final class VolumeReconciler {
 
   /** See {@link VolumeSweeper}. Thread-safe. */
   public void deleteGarbage(Set<Integer> volumeIds) throws InterruptedException {
-    new OrphanSweep(index, openSource(), this::resolveOrRetry)
+    new OrphanSweep(index, openSource(), this::resolveOrphans)
         .deleteGarbage(volumeIds.stream().sorted().toList());
   }
 
@@ -383,7 +386,16 @@ public final class VolumeReconciler {
   /** Returns the blobs that need another attempt. */
   private List<BlobRef> resolveOrRetry(ReferenceSource source, Collection<BlobRef> blobs)
       throws InterruptedException {
-    return resolveBlobs(source, blobs, false).listBlobs(BlobDecision.RETRY);
+    return resolveOrphans(source, blobs, /* isAudit= */ true);
+  }
+
+  private List<BlobRef> resolveOrphans(
+      ReferenceSource source, Collection<BlobRef> blobs, boolean isAudit)
+      throws InterruptedException {
+    BlobResolver.Result result = resolveBlobs(source, blobs, false);
+    (isAudit ? auditedOrphanCounter : sweptOrphanCounter)
+        .increment(result.listBlobs(BlobDecision.DELETE).size());
+    return result.listBlobs(BlobDecision.RETRY);
   }
 
   private BlobResolver.Result resolveBlobs(

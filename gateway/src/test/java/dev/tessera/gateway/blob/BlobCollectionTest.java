@@ -247,7 +247,7 @@ class BlobCollectionTest extends BlobClusterFixture {
     client.writeMix(20);
 
     for (FaultyNode node : cluster.nodes) {
-      waitUntil(() -> node.getCount("tessera.blob.orphans") > 0);
+      waitUntil(() -> node.getCount("tessera.blob.orphans", "found_by", "sweep") > 0);
       waitUntil(() -> node.getLiveBytes() <= sumLengths(contents.keySet()));
       cluster.assertStoredOn(node, contents);
     }
@@ -314,10 +314,10 @@ class BlobCollectionTest extends BlobClusterFixture {
     long totalBytes = sumLengths(blobs);
     do {
       assertThat(blobs).as("The blobs that remain until the first is reclaimed").isNotEmpty();
-      double orphanCount = node.getCount("tessera.blob.orphans");
+      double orphanCount = node.getCount("tessera.blob.orphans", "found_by", "audit");
       group.staleBackReferences.add(blobs.getFirst());
       group.references.remove(blobs.removeFirst());
-      waitUntil(() -> node.getCount("tessera.blob.orphans") > orphanCount);
+      waitUntil(() -> node.getCount("tessera.blob.orphans", "found_by", "audit") > orphanCount);
     } while (node.getLiveBytes() >= totalBytes);
   }
 

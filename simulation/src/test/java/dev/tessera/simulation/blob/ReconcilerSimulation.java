@@ -293,7 +293,7 @@ public final class ReconcilerSimulation
   }
 
   @Override
-  public void deleteBlobs(List<BlobRef> blobs, boolean areOrphans) {
+  public void deleteBlobs(List<BlobRef> blobs) {
     Set<BlobRef> referencedBlobs = metadata.collectReferencedBlobs();
     for (BlobRef blob : blobs) {
       if (referencedBlobs.contains(blob)) {
