@@ -62,6 +62,7 @@ Call rows name their keys, and dropping them early would let a retry apply twice
 
 - **A range move** lowers the destination's time to the source's. Restarting the destination's pass at each import would starve it while ranges move, because a pass waits 53 minutes for its calls. It ends with the source's time plus the retention instead.
   That was not enough: in a chaos run with 354 moves, the groups kept lowering each other, because each then began a whole new pass. A pass for a cutoff that the group has reached before now waits for nothing.
+  That helps only while the cutoff stands still for longer than a pass. With two moves a second and deadlines of 200 and 300 s, the time still did not rise in 5 to 6 minutes (KI-131).
 - **A snapshot** resets the receiver's time before its download.
 - **A repair** can copy a blob whose deletion its source has missed. Withholding the report of each node that copies would stop the time in a large fleet, where one always does. So the cluster first agrees that all audits have passed a time, and each disk then sweeps once more.
 

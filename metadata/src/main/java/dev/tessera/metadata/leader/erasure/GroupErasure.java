@@ -51,6 +51,7 @@ public final class GroupErasure {
   private static final long PAGE_PAUSE_MILLIS = 25;
   private static final long MAX_BUCKET_PERIOD_MILLIS = 60_000;
   private static final int REFERENCE_PAGE_ROW_COUNT = 512;
+  private static final int MAX_PAGE_RANGE_COUNT = 64;
 
   /** What one snapshot says about the pass. */
   private record Survey(
@@ -296,6 +297,7 @@ public final class GroupErasure {
   private static TenantPage findTenantPage(KeyValueView view, ObjectKey start, long cutoffMillis) {
     EpochRecord record = GroupState.readFrom(view).record();
     KeyRange remaining = new KeyRange(start, ObjectKey.MAX);
+    int rangeCount = 0;
     for (var entry : TenantRows.readSettings(view, remaining).entrySet()) {
       TenantScan scan = new TenantScan(view, record, null, entry.getKey(), entry.getValue());
       if (!scan.listUncountedRanges().isEmpty()) {
@@ -303,9 +305,12 @@ public final class GroupErasure {
       }
       for (KeyRange owned : scan.listOwnedRanges()) {
         if (owned.overlaps(remaining)) {
-          return new TenantPage(
-              scan.findPurgeableTenants(owned.intersect(remaining), cutoffMillis),
-              /* isCounting= */ false);
+          TenantScan.Page page =
+              scan.findPurgeableTenants(owned.intersect(remaining), cutoffMillis);
+          // An import restarts the scan, so many short ranges must not take a step each.
+          if (page.passed().end().isBefore(owned.end()) || ++rangeCount == MAX_PAGE_RANGE_COUNT) {
+            return new TenantPage(page, /* isCounting= */ false);
+          }
         }
       }
     }
