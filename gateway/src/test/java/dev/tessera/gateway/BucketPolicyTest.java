@@ -102,6 +102,19 @@ class BucketPolicyTest extends GatewayFixture {
   }
 
   @Test
+  void omitsTheTagCountFromAPublicRead() throws IOException {
+    assertThat(getOutcome(sign("PUT", "/photos/album/a", "shared", "x-amz-tagging", "flagged=yes")))
+        .isEqualTo("200");
+    publishAlbum();
+
+    RawConnection.Response response = send(formatUnsigned("GET", "/photos/album/a"));
+    assertThat(response.body()).isEqualTo("shared");
+    assertThat(response.headers()).doesNotContainKey("x-amz-tagging-count");
+    assertThat(send(sign("GET", "/photos/album/a", "")).headers())
+        .containsEntry("x-amz-tagging-count", "1");
+  }
+
+  @Test
   void failsPublicReadsWhileThePoliciesMayBeOutdated() throws IOException {
     put("album/a", "shared");
     publishAlbum();

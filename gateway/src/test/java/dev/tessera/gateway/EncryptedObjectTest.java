@@ -280,6 +280,54 @@ class EncryptedObjectTest extends EncryptionFixture {
   }
 
   @Test
+  void renewsTheDataKeyInACopyThatReplacesNoAttribute() throws IOException {
+    byte[] content = createRandomBytes(MIB);
+    put("key", content, MASTER_KEY);
+    var firstKey = getRow("key").content().findKey();
+
+    assertThat(
+            getOutcome(
+                sign("PUT", URL, "", joinHeaders(MASTER_KEY, "x-amz-copy-source", "photos/key"))))
+        .isEqualTo("200");
+    assertThat(getRow("key").content().findKey()).isNotEqualTo(firstKey);
+    assertThat(get("key")).isEqualTo(content);
+  }
+
+  @Test
+  void namesTheCustomerKeyAndTheOriginInOneVaryHeader() throws IOException {
+    put("key", new byte[1], CUSTOMER_KEY);
+    s3.putBucketCors(request ->
+        request
+            .bucket(BUCKET)
+            .corsConfiguration(
+                cors -> cors.corsRules(rule -> rule.allowedMethods("GET").allowedOrigins("*"))));
+
+    // RawConnection keeps the last header of each name.
+    assertThat(send(sign("GET", URL, "", CUSTOMER_KEY)).headers().get("vary"))
+        .contains(CUSTOMER_KEY[2], "Origin");
+  }
+
+  @Test
+  void forbidsSharedCachesToStoreAPublicObjectWithACustomerKey() throws IOException {
+    put("key", new byte[1], joinHeaders(CUSTOMER_KEY, "Cache-Control", "public, max-age=600"));
+    s3.deletePublicAccessBlock(request -> request.bucket(BUCKET));
+    String policy =
+        "{'Statement':{'Effect':'Allow','Principal':'*','Action':'s3:GetObject','Resource':'arn:aws:s3:::photos/*'}}";
+    s3.putBucketPolicy(request -> request.bucket(BUCKET).policy(policy.replace('\'', '"')));
+    StringBuilder unsigned = new StringBuilder("GET " + URL + " HTTP/1.1\r\nHost: localhost\r\n");
+    for (int index = 0; index < CUSTOMER_KEY.length; index += 2) {
+      unsigned.append(CUSTOMER_KEY[index] + ": " + CUSTOMER_KEY[index + 1] + "\r\n");
+    }
+
+    assertThat(send(unsigned + "\r\n").headers())
+        .containsEntry("cache-control", "private, no-cache");
+    assertThat(send(unsigned + "If-None-Match: *\r\n\r\n").headers())
+        .containsEntry("cache-control", "private, no-cache");
+    assertThat(send(sign("GET", URL, "", CUSTOMER_KEY)).headers())
+        .containsEntry("cache-control", "public, max-age=600");
+  }
+
+  @Test
   void changesTheCustomerKeyOnlyWithTheOldOne() throws IOException {
     byte[] content = createRandomBytes(MIB);
     put("key", content, CUSTOMER_KEY);

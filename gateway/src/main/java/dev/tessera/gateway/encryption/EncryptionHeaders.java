@@ -7,7 +7,6 @@ import dev.tessera.s3.RequestHeaders;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.S3Exception;
 import dev.tessera.s3.server.S3Response;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.util.Base64;
 import java.util.EnumSet;
@@ -103,7 +102,7 @@ public record EncryptionHeaders(
     } else if (key != null) {
       response.setHeader(OBJECT_KEY.algorithm, ALGORITHM);
       // A browser or proxy must not answer a request without the key from its cache.
-      response.addHeader(HttpHeaderNames.VARY, OBJECT_KEY.key);
+      response.addVaryNames(OBJECT_KEY.key);
       if (customerKey != null) {
         response.setHeader(OBJECT_KEY.md5, customerKey.getMd5());
       }

@@ -76,8 +76,19 @@ public final class S3Response {
     return addHeader(name, value);
   }
 
-  /** Like {@link #setHeader}, but keeps the earlier values of {@code name}. */
-  public S3Response addHeader(CharSequence name, CharSequence value) {
+  /**
+   * Adds {@code names} to the only {@code Vary} header. nginx 1.22 obeys just the last of several.
+   */
+  public S3Response addVaryNames(CharSequence names) {
+    for (int index = 0; index < getHeaderCount(); index++) {
+      if (HttpHeaderNames.VARY.contentEqualsIgnoreCase(getHeaderName(index))) {
+        return setHeader(HttpHeaderNames.VARY, getHeaderValue(index) + ", " + names);
+      }
+    }
+    return addHeader(HttpHeaderNames.VARY, names);
+  }
+
+  private S3Response addHeader(CharSequence name, CharSequence value) {
     headers.add(name);
     headers.add(value);
     return this;

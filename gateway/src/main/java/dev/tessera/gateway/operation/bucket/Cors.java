@@ -100,8 +100,7 @@ public final class Cors {
     CorsConfiguration configuration = findConfiguration(registry.getCachedBucket(head.bucket()));
     if (configuration != null) {
       // Also without Origin, or a browser would reuse this response for a cross-origin request.
-      response.addHeader(
-          HttpHeaderNames.VARY,
+      response.addVaryNames(
           "Origin, Access-Control-Request-Headers, Access-Control-Request-Method");
       if (head.headers().contains(HttpHeaderNames.ORIGIN)) {
         configuration.createResponseHeaders(head).forEach(response::setHeader);

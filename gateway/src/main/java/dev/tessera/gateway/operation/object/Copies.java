@@ -70,12 +70,14 @@ public record Copies(Store store, MultipartUploads uploads) {
     boolean inPlace = source.bucket.equals(head.bucket()) && source.name.equals(head.key());
     ObjectLock lock = LockDocuments.parseHeaders(head, store);
     Condition requestedCondition = WriteConditions.parseCondition(head);
+    boolean replacesAttributes =
+        replacesHeaders
+            || replacesTags
+            || requestedAlgorithm != null
+            || head.headers().contains("x-amz-storage-class");
     if (inPlace
         && source.versionId == null
-        && !replacesHeaders
-        && !replacesTags
-        && requestedAlgorithm == null
-        && !head.headers().contains("x-amz-storage-class")
+        && !replacesAttributes
         && request.encryption.isEmpty()
         && !selectsMasterKey(request)) {
       throw S3Error.INVALID_REQUEST.withMessage(
@@ -101,8 +103,11 @@ public record Copies(Store store, MultipartUploads uploads) {
                       : requestedCondition,
                   lock);
           VersionId sourceId = findVersionId(object);
+          // A copy that replaces no attribute can only be meant to replace the data key.
+          boolean renewsDataKey = !replacesAttributes && object.content().encryption() != null;
           CompletableFuture<FutureWrites.Commit> written =
               inPlace
+                      && !renewsDataKey
                       && mayKeepContent(object, requestedAlgorithm)
                       && keepsEncryption(request, object)
                   ? target

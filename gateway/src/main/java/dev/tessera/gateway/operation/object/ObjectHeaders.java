@@ -29,6 +29,7 @@ final class ObjectHeaders {
     S3Response response = createResponse(request, 304, object);
     StoredHeaders.applyHeaders(
         object.headers(), request.head, request.accessKey != null, isFromBrowser, response);
+    forbidSharedCaching(request, response);
     return response;
   }
 
@@ -49,13 +50,14 @@ final class ObjectHeaders {
     response.setHeader(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
     StoredHeaders.applyHeaders(
         object.headers(), head, request.accessKey != null, isFromBrowser, response);
+    forbidSharedCaching(request, response);
     if (isPartial) {
       response.setHeader(HttpHeaderNames.CONTENT_RANGE, range.formatContentRange(summary.size()));
     }
     if (object.lock() != null) {
       ObjectLocks.setHeaders(request, object.getLock(), response);
     }
-    if (!object.tags().isEmpty()) {
+    if (!object.tags().isEmpty() && !request.isPublicRead()) {
       response.setHeader("x-amz-tagging-count", Integer.toString(object.tags().size()));
     }
     if (partNumber > 0 && object.multipart() != null) {
@@ -66,6 +68,17 @@ final class ObjectHeaders {
       setChecksum(request, response, object, partNumber, range);
     }
     return response.setContentLength(range.length());
+  }
+
+  /**
+   * Many CDNs ignore {@code Vary}, and would serve an SSE-C object without its key. An SDK, which
+   * sends {@code Authorization}, needs the object's own {@code Cache-Control}.
+   */
+  private static void forbidSharedCaching(Request request, S3Response response) {
+    if (request.encryption.customerKey() != null
+        && !request.head.headers().contains(HttpHeaderNames.AUTHORIZATION)) {
+      response.setHeader(HttpHeaderNames.CACHE_CONTROL, "private, no-cache");
+    }
   }
 
   /**
