@@ -10,6 +10,7 @@
 --move-ranges   has `tessera chaos` move a range of each named bucket every 300 ms
 --grow          adds three storage nodes and a witness during the run
 --flood 500     runs `tessera bench` with that many connections, which makes the gateways batch and use their pools
+--notifications also records the buckets' events at two webhooks, and checks them against the writes
 --control       injects no fault
 
 Orphan rounds run without a pause. Needs root, haproxy, nginx, nft and cc, and enters new network and mount namespaces.
@@ -17,7 +18,7 @@ The seed fixes the choice of faults and of each client's requests, not their tim
 Exit status: 0 clean, 1 violation, 2 harness failure.
 """
 import argparse, asyncio, collections, concurrent.futures, glob, json, multiprocessing, os, random, re, resource, signal, subprocess, threading, time
-import harness, history_check, history_load
+import harness, history_check, history_events, history_load
 
 FAULTS = dict(kill=4, terminate=2, pause=4, pause_30=1, cut=3, cut_outbound=2, cut_inbound=2, cut_pair=4,
               cut_role=3, reset=2, loss=1, flap=2, stutter=2, slow_sync=1, wipe=1.5, old_disk=0.7,
@@ -331,6 +332,7 @@ def run_history():
     parser.add_argument("--disk-size", help="for example 4g")
     parser.add_argument("--flood", type=int, metavar="CONNECTIONS")
     parser.add_argument("--grow", action="store_true")
+    parser.add_argument("--notifications", action="store_true")
     parser.add_argument("--control", action="store_true")
     options = parser.parse_args()
     harness.enter_namespaces()
@@ -345,6 +347,8 @@ def run_history():
         cluster.start_haproxy(8080, cluster.get_nodes("gateway"))
         cluster.start_nginx(8081, cluster.get_nodes("gateway"))
         asyncio.run(history_load.create_buckets(cluster.credentials, gateways[0][1]))
+        if options.notifications:
+            history_events.enable_notifications(cluster, options.output)
         if options.move_ranges:
             start_range_movers(cluster, options.output, options.move_ranges.split(","))
         stop = multiprocessing.Event()
@@ -396,6 +400,8 @@ def run_history():
         driver.wait_for_health({})
         failure_count = asyncio.run(history_load.read_everything(
             cluster.credentials, gateways, os.path.join(options.output, "final.jsonl"), written_keys, retained_versions))
+        if options.notifications:
+            history_events.wait_for_delivery(cluster)
     violation_count, summary = history_check.check_directory(options.output)
     print(f"{summary}; {failure_count} final reads failed" + (f"; bench exited with {flood_status}" if flood else ""))
     return violation_count + failure_count + flood_status
