@@ -130,6 +130,12 @@ final class EventChecker {
   void recordOverwrittenWrite(Mutation mutation, long sentTime, long overwriteTime) {
     if (isSelected(mutation)) {
       simulator.countPath(RarePath.OVERWRITTEN_EVENT);
+      List<Commit> commits = commitsByKey.get(mutation.key());
+      if (mutation instanceof Mutation.PutObject
+          && countCommits(commits, sentTime) == commits.size()) {
+        simulator.reportViolation(
+            Invariant.EXACT_EVENTS, mutation + " has no effect, but the latest event of its key");
+      }
       Content content =
           mutation instanceof Mutation.PutObject put
               ? Content.of(EventType.CREATED_BY_PUT, put.object(), null)

@@ -169,6 +169,17 @@ final class BatchTransaction {
     }
   }
 
+  /**
+   * Returns whether the event of an overwritten write would be followed by one with its key's
+   * state. The deletion that has replaced a PUT has no event if it found the key missing.
+   */
+  private boolean canOrderEvent(Mutation mutation) {
+    boolean isPutOfMissingKey =
+        mutation instanceof Mutation.PutObject
+            && objects.getSlot(mutation.key()).getObject() == null;
+    return !isPutOfMissingKey && hasOwnedSinceArrival(mutation.key());
+  }
+
   /** Only then do this group's versions order an overwritten write among the events of its key. */
   private boolean hasOwnedSinceArrival(ObjectKey key) {
     return record.ranges().stream()
@@ -257,7 +268,7 @@ final class BatchTransaction {
       case Mutation _ when isOverwritten && fence.isVersioned() ->
           MutationResult.of(MutationStatus.OVERTAKEN);
       case Mutation _
-          when isOverwritten && settings.notifications() != null && !hasOwnedSinceArrival(key) ->
+          when isOverwritten && settings.notifications() != null && !canOrderEvent(mutation) ->
           MutationResult.of(MutationStatus.OVERTAKEN);
       case Mutation.PutObject put when isOverwritten -> {
         blobChanges.addGarbage(put.object().content().blobs());

@@ -187,6 +187,18 @@ class OutboxTest {
             "ObjectCreated:Put later");
   }
 
+  /** That deletion has no event, so the creation would remain the key's latest one. */
+  @Test
+  void refusesAPutThatADeletionOfAMissingKeyHasOverwritten() {
+    long laterVersion = group.getState().version() + 1;
+    group.write(createDeletion("a"));
+
+    assertThat(writeOverwritten(createPut("a", "overwritten"), laterVersion))
+        .isEqualTo(MutationStatus.OVERTAKEN);
+    assertThat(writeOverwritten(createDeletion("a"), laterVersion)).isEqualTo(MutationStatus.OK);
+    assertThat(describeEvents()).containsExactly("ObjectRemoved:Delete");
+  }
+
   @Test
   void refusesAnOverwrittenWriteThatArrivedBeforeItsRange() {
     long laterVersion = group.getState().version() + 1;

@@ -21,6 +21,8 @@ enum EventRule implements Rule {
       replaceValue("EventChanges", "timeMillis << NUMBER_BITS_PER_MILLI", "0")),
   EVENT_OF_RETRY_OMITTED(skipStatement("BatchTransaction", "repeatsEvent = effect ==")),
   EVENT_OF_OVERWRITTEN_WRITE(skipStatement("BatchTransaction", "events.addOverwrittenWrite(")),
+  EVENT_OF_OVERWRITTEN_PUT_IS_FOLLOWED(
+      replaceValue("BatchTransaction", "!isPutOfMissingKey", "true")),
   EVENT_PRECEDES_ITS_OVERWRITE(
       replaceValue(
           "EventChanges",
@@ -39,6 +41,7 @@ enum EventRule implements Rule {
                   EXACT_EVENTS),
               new Mutant(EVENT_OF_RETRY_OMITTED, NOTIFICATIONS, EXACT_EVENTS),
               new Mutant(EVENT_OF_OVERWRITTEN_WRITE, NOTIFICATIONS, EXACT_EVENTS),
+              new Mutant(EVENT_OF_OVERWRITTEN_PUT_IS_FOLLOWED, NOTIFICATIONS, EXACT_EVENTS),
               new Mutant(EVENT_PRECEDES_ITS_OVERWRITE, NOTIFICATIONS, EXACT_EVENTS)),
           List.of(
               new RedundantRule(
