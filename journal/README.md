@@ -4,6 +4,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Where the time goes
 
+- [100 million objects with blobs](hundred-million-objects.md)
 - [One group's write rate](apply-thread.md)
 - [The stalls of long runs are the disk's bandwidth](disk-bandwidth.md)
 - [64 connections: spinning and more batches in flight](spinning-loops.md)
@@ -32,6 +33,9 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Scaling and batching
 
+- [One decision that a node is slow](slow-nodes.md)
+- [Reads in one round trip](one-round-trip.md)
+- [Small blobs through the group's leader](bodies-through-the-leader.md)
 - [Small blobs on their key's cell](blob-locality.md)
 - [Cache pools](cache-pools.md)
 - [Control traffic that grew with latency and with nodes](control-traffic.md)
@@ -93,6 +97,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Retries and the order of writes
 
+- [A key's writes while every round trip is slow](writes-under-saturation.md)
 - [An abandoned completion or abort destroyed a later part](abandoned-completion.md)
 - [The retry of an applied DeleteObjects got 404](batch-retry-in-deleted-bucket.md)
 - [DeleteObjects failed after its bucket was recreated some hundred times](batches-in-recreated-buckets.md)
@@ -147,6 +152,8 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Access keys and security
 
+- [Encryption at rest](encryption.md)
+- [Where a bucket's policy lives, and what it may say](bucket-policies.md)
 - [One key could evict the audit records of others](audit-eviction.md)
 - [The audit log](audit-log.md)
 - [Audit records omitted lifecycle rules](audit-truncation.md)
@@ -186,6 +193,8 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Blobs and their deletion
 
+- [Many disks in one node](many-disks.md)
+- [Erasure by a deadline](erasure.md)
 - [A check of digests, footers and the audit](check-of-digests-and-footers.md)
 - [Digests of a volume's index](index-digests.md)
 - [Cursors for the metadata scans, and estimates for `bucket list`](scan-cursors.md)
@@ -280,6 +289,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Raft, elections and failures
 
+- [Suspecting a zone](zone-suspicion.md)
 - [Stalls behind a replica's apply thread](apply-backlog.md)
 - [A test of the apply backlog timed out now and then](backlog-test-timeout.md)
 - [Damage to the last log batch passed as a torn write](damaged-last-batch.md)
@@ -347,6 +357,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## The S3 API
 
+- [Notifications](notifications.md)
 - [A copy that changes only metadata keeps its blobs](metadata-only-copy.md)
 - [Changes, usage and quotas for each tenant](tenants.md)
 - [A reload showed the old image](browser-heuristic-caching.md)
