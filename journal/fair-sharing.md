@@ -28,7 +28,26 @@ A user that is alone never waits. Requests without a valid signature count as on
 In `StorageSharingTest`, in virtual time, a quiet read takes at most 10 ms instead of 256, and storage stays over 90% busy. On real processes, the downloader lost about 25% of its rate and the uploader 16%.
 Beside many cheap requests the tolerance is 10 ms instead of 1, because a busy gateway delays its calls on purpose. A blob write waits for at most 1 s, because its deadline may be running.
 
-**What remains.** Uploads miss the goal, at 2.1 to 2.9 times; their sockets are read outside the quanta. Each event loop decides by itself, and a user with many sessions counts as many users.
+**What remains.** Storage nodes have no queue for each user. Each event loop decides by itself, and a user with many sessions counts as many users.
+
+## Uploads
+
+A flood of uploads still raised the quiet p99 to 2.1 to 2.9 times. The guess was that their sockets are read outside the quanta. It was wrong.
+In a profile of the gateway's loop, reading was 9%. Copying, checksumming and sending three replicas of each block was about 40%, in one piece of milliseconds, which every hop of a small read waited for.
+
+One gateway loop served `--scenario noisy-uploads` on tmpfs, for 4 to 6 s in each run. The quiet read p99 was 3 to 6 ms alone, and once 8.
+
+| Option | Cores | Quiet read p99 without it, ms | With it |
+|---|---|---|---|
+| Only two fast uploads read in each iteration (c6cb6238, removed in 270539ff) | 6 for all nodes | 19; 17; 15 | 16; 16; 15 |
+| The smallest window for the heavy user at all times | The same | 16; 16; 15 | 17; 19; 18 |
+| A window that shrinks from 1.5 times the baseline | The same | The same | 15; 18; 15 |
+| **Large blobs leave from an upload loop, and their frames share one buffer** (8f10f69b) | The same | 12; 16; 13 | 7.6; 20; 16 |
+| | Separate for each node | 10.6; 10.8; 8.5 | **4.2; 4.6; 5.5** |
+| The first option on top of that, in six pairs | Separate | 4.4 to 6.2 | 4.5 to 7.3 |
+
+With separate cores, the quiet p50 fell from 1.7 to 2.1 ms to under 0.8. On 6 shared cores the flood became about 30% faster instead, and the nodes' threads probably wait for each other's cores.
+The upload loop and the shared buffer were not measured separately. On 32 cores, an upload of 3 MiB takes 38 to 46 ms of server CPU time instead of 49 to 54, between builds that also differ otherwise.
 
 ## Bytes that nobody takes
 

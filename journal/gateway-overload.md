@@ -16,4 +16,8 @@ These runs had no TLS, which makes each reconnection far more expensive. The two
 
 Shedding below that limit with paced rejections was not built. By the same arithmetic, a rejected client would wait longer than all wait now.
 
-**What remains.** The goal is missed. With 12,000 requests in progress instead of 1,024, a request cost the gateway from 11% less to 15% more; that was not profiled. A new connection at the limit is still closed.
+**What remains.** The goal is missed. With 12,000 requests in progress instead of 1,024, a request cost the gateway from 11% less to 15% more. A new connection at the limit is still closed.
+
+**A later profile** of one loop at that limit, on a busy machine, put a rejection at about 30 µs: 10 in the gateway's code, and an equal share of the sockets' time for the rest. That is about half of a response, so answering everything at once would complete almost nothing.
+Even free code would leave five times the 4 µs. Two undisturbed runs near 31ea742f completed 66% and 57%, on tmpfs and with a peak of 33,000 to 34,000/s. Nothing was changed.
+A request at the limit could wait for a permit instead of for its rejection, which costs nothing. That was not built: it rejects less, not sooner, and a waiting write would need its deadline before it starts.

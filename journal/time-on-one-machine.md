@@ -1,4 +1,6 @@
-# Where the time goes on one machine, at bea600f0
+# Where the time goes on one machine
+
+The [last section](#after-encryption-and-notifications) has the latest table. The others are from bea600f0.
 
 **The goal of 300,000 requests/s within the latency limits, at 50 µs each, is missed by over half.** One undisturbed run of 60 s held the limits at 125,000/s. Three at 150,000/s had a write p99 of 89 to 188 ms, the worst of them on the busiest disk.
 The main mix has SDK headers, 200,000 objects and three fsynced copies. The generator shares the 32 EPYC cores and the one disk.
@@ -87,3 +89,34 @@ Three alternating runs of 19a21162 and cc632cfa, with 100,000 objects and phases
 
 Gateways seemed to allocate 9.6 KB per request instead of 6.8. Allocation profiles at 2,000 requests/s show only 0.5 KB more, all in `ValidatedReads.lacksBlob`, which decodes a cached record a second time.
 The rest is probably an artifact: the JVM's counter advances only at a collection, and one more collection of 4 GiB in a phase of 10 s adds 2 to 3 KB per request.
+
+## After encryption and notifications
+
+Three runs of 96683d5f with 7f04d786 and 270539ff, with 100,000 objects and phases of 12 s, [alternating with 1ff1a382](../docs/performance.md#short-runs). **A request costs what it did, and the goal of 50 µs is still missed.**
+
+| | Limit | 125,000/s offered | Closed loop |
+|---|---|---|---|
+| Thousand requests/s | 247 by a disk of 450 MB/s | 125 | 197; 259; 256 |
+| Server CPU time per request, µs | 31 | 94; 86; 97 | 84; 76; 79 |
+| Gateways: S3 loops | 18 | 49; 44; 48 | 51; 48; 48 |
+| Gateways: shared loops | | 6.4; 6.0; 6.4 | 4.2; 3.5; 3.6 |
+| Of the gateways' time, in the kernel | | 19; 17; 19 | 19; 18; 19 |
+| Storage nodes | 11 | 35; 32; 37 | 26; 23; 25 |
+| Of that, the optimizing compiler | | 4.5; 4.7; 5.7 | 3.4; 1.4; 2.1 |
+| Generator | 17 | 34; 32; 34 | 29; 28; 28 |
+| Cores idle | | 50%; 54%; 49% | 23%; 12%; 13% |
+| Disk busy | | 45%; 41%; 43% | 98%; 64%; 54% |
+| Read in the gateway, typical and slowest 1%, ms | 0.1 | 1.8 and 7.5 to 8.1, nearly all waiting for metadata | |
+| Write, likewise | 1.5 | 20 (blob 8, commit 12) and 48 to 57 (commit 36 to 46) | |
+
+Variants ran side by side, as gateways of one cluster at 120,000 or 150,000 requests/s, and changed positions between runs. Equal gateways differ by about 2%.
+
+| Variant of a gateway | Its CPU time | |
+|---|---|---|
+| A Bloom filter of header names, no header read after the wait, and cache keys compared in place (7f04d786) | −3.6%; +0.7%; −1.3% | Kept: these lookups fell from 13% to 10% of the loop's profile |
+| Allocation prefetches 512 bytes ahead | −0.6%; −1.3%; 0% | Within the noise |
+| Netty's pooled allocator instead of the adaptive one | +10%; +0.7%; +1.3% | Dropped |
+| Huge pages for `malloc`, by `GLIBC_TUNABLES` | −0.7% to −2% in three runs; about −2.4% in six others | Not adopted for 1 µs: its memory under photo transfers was not measured. A follower gained nothing. |
+
+A gateway allocates 8.3 KB per request, and no site has over 9% of that. Sending takes a quarter of its time, and polling and receiving an eighth. On storage nodes, the largest part is the JVM's own threads, with 22% in the first minute.
+[io_uring](latency-limits.md) was not tried again, and the generator was not changed.

@@ -92,4 +92,11 @@ Punching holes over large dead records would need no copy. I did not build it: a
 ## Photo uploads through S3
 
 PUTs of 3 MiB on 16 connections ran for 4 s on 32 cores, with three fsynced copies on one disk, right after 35 s of the main mix. Three alternating runs gave 450, 451 and 526 MB/s for 19a21162, and **386, 404 and 409 for cc632cfa**.
-So uploads became about a tenth slower. The cause was not traced: the builds also differ in their paced metadata compactions, which may still have been using the disk.
+That looked like a loss of a tenth, but **it did not recur on fresh clusters.** Three more alternating runs of 19a21162 and 1ff1a382, by the second:
+
+| Uploads/s | 19a21162 | 1ff1a382 |
+|---|---|---|
+| The first two measured seconds, within [the disk's burst](disk-bandwidth.md#cause) | 196, 173; 169, 172; 150, 169 | 190, 204; 185, 188; 157, 173 |
+| The last three seconds of a later load, with the burst used up | 58; 54; 55 | 60; 47; 55 |
+
+Both builds wrote about 8.5 GB before the rate fell to a third. A mean of 4 s therefore measures how much of the burst an earlier load has left, and the paced compactions of the later build probably left less. Nothing was changed.
