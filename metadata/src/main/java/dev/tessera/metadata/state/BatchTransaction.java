@@ -170,14 +170,16 @@ final class BatchTransaction {
   }
 
   /**
-   * Returns whether the event of an overwritten write would be followed by one with its key's
-   * state. The deletion that has replaced a PUT has no event if it found the key missing.
+   * Returns whether the event of an overwritten write can be ordered just before that of its
+   * overwrite. The deletion that has replaced a PUT has no event if it found the key missing.
    */
   private boolean canOrderEvent(Mutation mutation) {
     boolean isPutOfMissingKey =
         mutation instanceof Mutation.PutObject
             && objects.getSlot(mutation.key()).getObject() == null;
-    return !isPutOfMissingKey && hasOwnedSinceArrival(mutation.key());
+    return !isPutOfMissingKey
+        && hasOwnedSinceArrival(mutation.key())
+        && events.coversVersion(getLaterVersion());
   }
 
   /** Only then do this group's versions order an overwritten write among the events of its key. */

@@ -21,6 +21,7 @@ import dev.tessera.protocol.notification.EventType;
 import dev.tessera.protocol.notification.ObjectEvent;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
+import dev.tessera.rpc.ExpectedFailure;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -197,6 +198,33 @@ class OutboxTest {
         .isEqualTo(MutationStatus.OVERTAKEN);
     assertThat(writeOverwritten(createDeletion("a"), laterVersion)).isEqualTo(MutationStatus.OK);
     assertThat(describeEvents()).containsExactly("ObjectRemoved:Delete");
+  }
+
+  /** A copy can take that long. Its sequencer would precede those of earlier writes. */
+  @Test
+  void refusesAnOverwrittenWriteThatIsOlderThanAllCheckpoints() {
+    group.write(createPut("a", "earlier"));
+    long laterVersion = group.getState().version() + 1;
+    for (int count = 1; count < 16_384; count++) {
+      group.write(createPut("a", "replacing"));
+    }
+
+    assertThat(writeOverwritten(createPut("a", "first"), laterVersion))
+        .isEqualTo(MutationStatus.OK);
+    assertThat(writeOverwritten(createPut("a", "second"), laterVersion))
+        .isEqualTo(MutationStatus.OVERTAKEN);
+  }
+
+  @Test
+  @ExpectedFailure("A batch does not know since which version its bucket has had rules")
+  void refusesAPutThatWasOverwrittenBeforeItsBucketHadRules() {
+    group.changeSettings(settings -> settings.withNotifications(null));
+    long laterVersion = group.getState().version() + 1;
+    group.write(createPut("a", "replacing"));
+    group.enableEvents("all");
+
+    assertThat(writeOverwritten(createPut("a", "overwritten"), laterVersion))
+        .isEqualTo(MutationStatus.OVERTAKEN);
   }
 
   @Test

@@ -70,6 +70,11 @@ public final class EventChanges {
     }
   }
 
+  /** Returns whether {@link #addOverwrittenWrite} accepts {@code laterVersion}. */
+  public boolean coversVersion(long laterVersion) {
+    return SequencerHistory.coversVersion(view, initial, laterVersion);
+  }
+
   /**
    * Adds the event of a PUT or DELETE that succeeds without an effect.
    *

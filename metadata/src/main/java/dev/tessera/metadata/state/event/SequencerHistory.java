@@ -12,7 +12,7 @@ import dev.tessera.rpc.Codec;
  * commits after the concurrent write that replaces it.
  */
 final class SequencerHistory {
-  /** Exceeds the batches within the lifetime of a write. Part of the log format. */
+  /** Exceeds the batches during any write but a long copy. Part of the log format. */
   static final int SLOT_COUNT = 16_384;
 
   private static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
@@ -30,15 +30,20 @@ final class SequencerHistory {
     return previous.checkpointCount() + 1;
   }
 
-  /** Returns {@link Outbox#lastNumber} just before {@code version}, or 0 if that is too old. */
+  /** Returns whether no checkpoint from {@code version} on can have been replaced. */
+  static boolean coversVersion(KeyValueView view, Outbox outbox, long version) {
+    long oldest = outbox.checkpointCount() - SLOT_COUNT;
+    return oldest <= 0 || readCheckpoint(view, oldest).version < version;
+  }
+
+  /** Returns {@link Outbox#lastNumber} just before {@code version}, which must be covered. */
   static long findNumberBefore(KeyValueView view, Outbox outbox, long version) {
-    long oldest = Math.max(0, outbox.checkpointCount() - SLOT_COUNT);
-    long low = oldest;
+    long low = Math.max(0, outbox.checkpointCount() - SLOT_COUNT);
     long high = outbox.checkpointCount();
     long number = outbox.lastNumber();
     while (low < high) {
       long middle = low + (high - low) / 2;
-      Checkpoint checkpoint = CODEC.decode(requireNonNull(view.get(getRow(middle))));
+      Checkpoint checkpoint = readCheckpoint(view, middle);
       if (checkpoint.version < version) {
         low = middle + 1;
       } else {
@@ -46,7 +51,11 @@ final class SequencerHistory {
         number = checkpoint.previousNumber;
       }
     }
-    return low == oldest && oldest > 0 ? 0 : number;
+    return number;
+  }
+
+  private static Checkpoint readCheckpoint(KeyValueView view, long checkpointIndex) {
+    return CODEC.decode(requireNonNull(view.get(getRow(checkpointIndex))));
   }
 
   private static byte[] getRow(long checkpointIndex) {
