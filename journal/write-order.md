@@ -88,6 +88,9 @@ Two earlier runs with 512 writers shared their cores with the simulation and had
 
 **An upgrade** from 0.2.0, gateways first, with 20 writers: 16 of 17,577 writes of separate keys got 503, all while the new gateways started, and 42 of 3,747 writes of one shared key.
 
+A later upgrade by the manual had one such 503 in 8,122 requests before its finalization, about 3 s after a machine was killed, and none afterwards. That fits the rule for writes without an arrival time: one that has waited 100 ms for a failover cannot get a stamp of the new epoch.
+It was not traced further or changed, because a leader of 0.2.0 cannot tell whether the key was written meanwhile.
+
 **`LateWriteIT`** gained a third route, HAProxy without `abortonclose`, on which the probe had allowed a third of the late writes. That route failed three times:
 
 | Violations | Cause | Change |

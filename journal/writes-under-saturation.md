@@ -66,5 +66,10 @@ On real processes, one run each of the command above, on a machine that other wo
 | 1ff1a382 | 4.1, 5.9, 4.4, 5.2, 5.2 | 4.4 |
 | A to D | 4.5, 3.7, 5.2, 4.8, 2.8 | 4.8 |
 | 24d37d84, with the release, the early failure and the queued batch too | 1.7, 2.2, 3.0, 3.1, 2.7 | 2.9 |
+| c8223396, with the fix for hedges | 2.6, 2.2, 2.8, 2.9, 2.1 | 2.7 |
 
-The last run still failed, because a *read* took 5.2 s. Reads of one group through one gateway were repeated up to eight times while that group kept changing its epoch. The other two runs had 3.5 and 3.6 s at the same point. That is KI-92.
+The second and third builds also had [small blobs through the leader](bodies-through-the-leader.md). The third run failed because a *read* took 5.2 s: reads through one gateway were repeated up to eight times while the groups kept changing their epochs.
+The other runs had 3.5 to 4.6 s at the same point, and only the last one passed.
+
+A run of c8223396 with `--seed 2 --duration 150 --faults kill,pause,cut --roles storage,storage,witness` failed. In one of its six faults, a write took 5.6 s in a single request, 20 s after a killed node's restart; the other five had at most 3.2 s.
+A download of a deleted object also reached its client's timeout of 40 s, without an error in the gateway's log. Neither was traced. The slow requests are KI-92.
