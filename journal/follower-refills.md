@@ -35,4 +35,4 @@ Without either condition, the simulation finds a read that goes back: `MARKER_PR
 | Twice the load that one replica can serve | A mean under 15 ms |
 
 On 96 machines, followers served 8 to 26% of the refills in each 10 s, and the three slowest storage machines attached about a quarter or less of the median one's blobs, partly because leaders had left them.
-Blob reads from disk rose from 8% to 10% of all, against an earlier run on other machines. **The gain there has not been measured:** no run compared the same machines with and without this rule. Writes still wait for a slow leader until it [hands over](slow-leader.md).
+Blob reads from disk rose from 8% to 10% of all, against an earlier run on other machines. **The gain there has not been measured:** no run compared the same machines with and without this rule. [A later run](one-round-trip.md#the-second-run) did, and it was a loss between busy nodes. Writes still wait for a slow leader until it [hands over](slow-leader.md).

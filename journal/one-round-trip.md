@@ -3,7 +3,7 @@
 **Problem.** On [96 machines](time-with-cache-pools.md), a read took 19 ms in its gateway at 400,000/s, against 5 in independent clusters. With 32 gateways, a third of the reads found a stale entry, and so waited for two flushes: a validation's, and then a refill's.
 Refilling every read had been faster (538,000 against 500,000/s), but sends a viral key's reads to storage.
 
-**Result.** Reads with a second round trip after their validation fell from 32% to 1%. **That did not make the fleet faster,** because its storage nodes were the limit, and other causes of second round trips grew at the same time. So a busy group now keeps its validations.
+**Result.** Reads with a second round trip after their validation fell from 32% to 1%. **That did not make the fleet faster,** because its storage nodes were the limit, and other causes of second round trips grew at the same time. So a busy group now keeps its validations, and a busy follower gets no share of the refills, which [gained more](#the-second-run).
 
 ## Which reads skip the validation
 
@@ -109,3 +109,21 @@ The storage nodes with four cores had 0.2 to 1.2 idle ones, and their threads wa
 | A follower lacks the last write of a busy key. | An entry that was stale within the last four batches goes to the leader. |
 
 A GET also decoded its cached record to find its blob, and again for its response. The first decoding, and that of the replica, now end after the blob's reference. That gain was not measured.
+
+### The second run
+
+270539ff, which has those changes, on slower machines. Only the gateways restarted between the columns, in one cluster whose data grew. Each is the second peak of one run of 12 s.
+
+| Per request | As built | Followers only probe | Busy groups skip validations too | As built, again |
+|---|--:|--:|--:|--:|
+| Peak, requests/s | 397,000 | 421,000 | 372,000 | 354,000 |
+| Read p99; write p99, ms | 163; 378 | 134; 271 | 186; 490 | 197; 535 |
+| Hits | 0.17 | 0.12 | 0.01 | 0.16 |
+| Refills after a validation | 0.14 | 0.09 | 0.007 | 0.14 |
+| Refills that were sent to followers | 0.12 | 0.02 | 0.21 | 0.12 |
+| Refills without their blob, of those that asked | 16% | 12% | 28% | 31% |
+| Storage CPU time, µs | 116 | 97 | 142 | 158 |
+
+The cluster got slower from run to run, so the third column shows neither a gain nor a loss. The second is the best, although it ran after the first.
+A follower's refill needs a marker, often a disk read for its blob and a scan for its page. Between nodes that are all busy, [shifting refills](follower-refills.md) therefore only adds work, and a follower that reports busy cores now gets only probes.
+**That rule itself did not run on a fleet.** The copies of remote blobs did not bring the share of omitted blobs below the earlier 15%; their own gain was not measured.

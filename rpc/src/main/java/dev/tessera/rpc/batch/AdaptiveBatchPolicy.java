@@ -15,8 +15,6 @@ import java.util.function.IntSupplier;
  * Packets also congest the network, so t does not fall below a share of the measured latency.
  */
 public final class AdaptiveBatchPolicy implements BatchPolicy {
-  private static final double DELAY_SCALE =
-      Double.parseDouble(System.getProperty("tessera.delayScale", "1"));
   private static final long SAMPLE_PERIOD_MILLIS = 50;
 
   /** The delay if each peer gets 1,000 requests/s. */
@@ -133,10 +131,8 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
     areCallsCheap =
         requestsPerSecond < MAX_IDLE_REQUESTS_PER_SECOND || peerCount <= MAX_FEW_PEER_COUNT;
     delayNanos =
-        Math.round(
-            DELAY_SCALE
-                * computeDelayNanos(
-                    requestsPerSecond, Math.max(1, peerCount), meanPendingCount, peakPendingCount));
+        computeDelayNanos(
+            requestsPerSecond, Math.max(1, peerCount), meanPendingCount, peakPendingCount);
   }
 
   static long computeDelayNanos(

@@ -10,12 +10,10 @@ import java.util.concurrent.CompletableFuture;
  */
 final class RefillBenefit {
   /** Storage then serves at most four times the refills that validations would have left. */
-  private static final double MIN_STALE_SHARE =
-      Double.parseDouble(System.getProperty("tessera.minStaleShare", "0.25"));
+  private static final double MIN_STALE_SHARE = 0.25;
 
   /** The same for a busy group, which then serves at most a third more refills of such entries. */
-  private static final double MIN_BUSY_STALE_SHARE =
-      Double.parseDouble(System.getProperty("tessera.minBusyStaleShare", "0.75"));
+  private static final double MIN_BUSY_STALE_SHARE = 0.75;
 
   private static final int SAMPLE_COUNT = 8;
 

@@ -1,5 +1,6 @@
 package dev.tessera.gateway.metadata.read;
 
+import dev.tessera.protocol.metadata.MetadataRpc.ReadResponse;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Scheduler;
@@ -10,7 +11,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Shifts a group's refills to its followers while the leader responds much more slowly than they
  * do, because the group is hot or the leader's machine is slow (journal/follower-refills.md). The
- * leader is the default, because it has the blobs cached and its refills need no marker.
+ * leader is the default, because it has the blobs cached and its refills need no marker. A follower
+ * whose node is busy gets only probes, because its refills cost more CPU time than the leader's.
  *
  * <p>Confined to one scheduler. A wrong choice costs time and never correctness.
  */
@@ -29,8 +31,7 @@ final class RefillRouter {
   private static final long ADJUSTMENT_PERIOD_NANOS = 50_000_000;
 
   /** A replica is slow above this multiple of another's latency, plus the margin. */
-  private static final double SLOW_RATIO =
-      Double.parseDouble(System.getProperty("tessera.slowLeaderRatio", "1.5"));
+  private static final double SLOW_RATIO = 1.5;
 
   private static final double SLOW_MARGIN_NANOS = 4e6;
   private static final int SAMPLE_COUNT = 8;
@@ -46,6 +47,9 @@ final class RefillRouter {
   /** A moving average for each replica, or infinity before its first response. */
   private final double[] latencyNanos;
 
+  /** What each follower has last reported. False for the leader. */
+  private final boolean[] isBusy;
+
   private int followerShare;
   private int shareCredit;
   private int followerBatchCount;
@@ -58,6 +62,7 @@ final class RefillRouter {
     this.scheduler = scheduler;
     replicas = List.copyOf(replicasLeaderFirst);
     latencyNanos = new double[replicas.size()];
+    isBusy = new boolean[replicas.size()];
     Arrays.fill(latencyNanos, Double.POSITIVE_INFINITY);
     lastAdjustmentNanos = scheduler.getNanos();
   }
@@ -89,9 +94,16 @@ final class RefillRouter {
   }
 
   /** Measures {@code call}, a refill that has just been sent to {@code node}, and returns it. */
-  <T> CompletableFuture<T> measureCall(NodeRef node, CompletableFuture<T> call) {
+  CompletableFuture<ReadResponse> measureCall(NodeRef node, CompletableFuture<ReadResponse> call) {
     long startNanos = scheduler.getNanos();
-    Futures.onComplete(call, _ -> recordLatency(replicas.indexOf(node), startNanos), _ -> {});
+    Futures.onComplete(
+        call,
+        response -> {
+          int index = replicas.indexOf(node);
+          isBusy[index] = index > 0 && response.isBusy();
+          recordLatency(index, startNanos);
+        },
+        _ -> {});
     return call;
   }
 
@@ -123,13 +135,17 @@ final class RefillRouter {
   private int findFastestFollower() {
     int fastestIndex = 1;
     for (int index = 2; index < latencyNanos.length; index++) {
-      fastestIndex = latencyNanos[index] < latencyNanos[fastestIndex] ? index : fastestIndex;
+      fastestIndex = getRankedNanos(index) < getRankedNanos(fastestIndex) ? index : fastestIndex;
     }
     return fastestIndex;
   }
 
   private boolean isSlower(int index, int otherIndex) {
-    return latencyNanos[index] > getSlowNanos(latencyNanos[otherIndex]);
+    return getRankedNanos(index) > getSlowNanos(getRankedNanos(otherIndex));
+  }
+
+  private double getRankedNanos(int index) {
+    return isBusy[index] ? Double.POSITIVE_INFINITY : latencyNanos[index];
   }
 
   private static double getSlowNanos(double latencyNanos) {

@@ -38,6 +38,7 @@ class FollowerRefillTest extends MockGroup {
   /** By replica, of which the first leads. */
   private final long[] latencyMillis = {2, 2, 2};
 
+  private final boolean[] isBusy = new boolean[3];
   private final int[] refillCounts = new int[3];
   private final long[] busyUntilMillis = new long[3];
 
@@ -91,6 +92,20 @@ class FollowerRefillTest extends MockGroup {
     }
 
     assertThat(refillCounts).containsExactly(10, 0, 0);
+  }
+
+  @Test
+  void leavesASlowLeaderOnlyForAFollowerWithIdleCores() {
+    latencyMillis[0] = 18;
+    Arrays.fill(isBusy, true);
+    readKeys();
+    readKeys();
+    assertThat(refillCounts[1] + refillCounts[2]).isBetween(1, READ_COUNT / 50 + 1);
+
+    isBusy[2] = false;
+    readKeys();
+    readKeys();
+    assertThat(refillCounts[2]).isGreaterThan(READ_COUNT * 85 / 100);
   }
 
   @Test
@@ -174,7 +189,9 @@ class FollowerRefillTest extends MockGroup {
           new ReadResponse(
               appliedVersion + replicaIndex,
               Collections.nCopies(queryCount, storedResult),
-              replicaIndex == 0);
+              replicaIndex == 0,
+              List.of(),
+              isBusy[replicaIndex]);
       scheduler.schedule(
           busyUntilMillis[replicaIndex] - scheduler.getMillis() + latencyMillis[replicaIndex],
           () -> response.complete(result));
