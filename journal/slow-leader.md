@@ -1,5 +1,7 @@
 # Leadership on a slow machine
 
+[The coordinator's decision](slow-nodes.md) has replaced this rule.
+
 ## Problem
 On a fleet of virtual machines, a leader that lost half its cores to the host stayed the leader beside two healthy followers. Its write p50 was 223 ms against 73.
 The rules for a lagging log or state machine need a backlog of 300 ms, which a machine that is only twice as slow does not build.

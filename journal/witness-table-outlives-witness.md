@@ -44,6 +44,14 @@ The later runs did not reproduce the 11.0 to 13.7%. Trusting a renewal would mee
 
 The second cannot be tuned to the target: keeping every entry above any future floor takes one storage read per entry during each span of the log, which is more than 5% for any key that is read fewer than 20 times in that span.
 
+**Three more options** were only estimated, and none was built.
+
+| Option | Estimate |
+|---|---|
+| Before a planned change, raise the old witness's floor for a growing share of the keys | It refills only the keys that are read meanwhile. With the main skew, 30 s would lower 17% to about 10%. |
+| A change log of four times the length | About 7%, for four times the replay, and a change of the log format |
+| Copy the leader's standby table, which has the long history | It could meet the target. But that table serves whenever all witnesses are down, so a wrong table would outlive its witness again. A follower's table would not. |
+
 **What cannot be fixed.** While a wrong table with matching checksums serves, it validates stale entries until an audit samples one. Take two histories: nobody writes a key, or a DELETE commits and the table loses it.
 A gateway that has cached the key gets the same response in both, and must serve the entry in the first. Only storage or a second witness can tell them apart, so every read would have to ask one of those,
 and the witness would no longer validate anything. `CacheAuditTest.servesNoStaleEntryForAWitnessThatHasLostAWrite` is the expected failure.

@@ -17,4 +17,33 @@ A leader that works responds to its followers, and any member's response ends th
 |---|--:|--:|
 | The zone is cut off | 256 | At most twice as many as for a zone of 32 |
 | It returns | 200 | The same |
-| One node fails | 256 | Under 32 |
+| One node fails | 256, by the code | Under 32 |
+
+In `ZoneMonitorTest`, a process whose timer is 6 ms late suspects a lost zone within 300 ms, and a single node not within 900 ms.
+
+## The steps, with real processes
+
+Nine storage nodes and three witnesses in three zones shared four cores with gateways, coordinators and the generator, on a tmpfs. Each zone's storage nodes and witness were cut off once for 8 s.
+At 2,000 requests/s the cores were saturated. Each row is one run; times are seconds from the cut. No request failed, and there was no violation or election outside a cut.
+
+| Requests/s | Build | Last process suspects a node | Last election | Last epoch | Longest request: no fault | Cut | Return | Range moves |
+|--:|---|---|---|---|--:|---|---|--:|
+| 600 | 1ff1a382 | 0.13 to 0.14 | 0.16 to 0.24 | 0.19 to 0.31 | 0.07 | 0.20 to 0.54 | 0.19 to 0.35 | 0 |
+| | 60e7eaae | 0.12 to 0.15 | 0.18 to 0.26 | 0.20 to 0.60 | 0.07 | 0.29 to 0.64 | 0.18 to 0.55 | 0 |
+| 2,000 | 1ff1a382 | 0.23 to 0.31 | 0.29 to 0.37 | 0.34 to 0.53 | 0.74 | 0.81 to 1.07 | 1.85 to 3.39 | 14 |
+| | 60e7eaae | 0.19 to 0.27 | 0.29 to 0.35 | 0.46, 0.51, **2.10** | 2.16 | 0.93 to 2.20 | 2.03 to 3.53 | 2 |
+
+**These runs show no gain in latency.** Timers were only 1 to 2 ms late, and zones had four members, so neither the margins nor the calls were large. The last run was behind before its first fault; its late epoch was not traced.
+Without idle cores, the return costs most: the zone's catch-up comes out of the same cores. A fleet has not yet run this.
+
+They did show two needless costs, which are removed:
+
+- Returning witnesses get their shards back one by one, and the planner answered that imbalance with range moves.
+- Without a zone, each small blob went to a random cell, over new connections, and each batch visited the state of every node.
+
+With the same processes at 600 requests/s, killing all witnesses cost 0.25 to 0.70 s, and their restart 0.24 to 0.86 s. The 5.3 s of [300 processes](outages-at-scale.md) was not measured again.
+
+## What still grows with the cluster
+
+By reading, for 1,000 machines: every storage node saves the whole map at each change, each witness gets the disk reports of about half of the storage nodes when there are six,
+and a gateway connects to each blob node that it reads from. Sentinels add 12 connections to each process.
