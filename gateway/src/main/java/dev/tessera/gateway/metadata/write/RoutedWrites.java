@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class RoutedWrites {
   private static final int MAX_PENDING_WRITE_COUNT = 32_768;
   private static final int BUCKET_SLOT_COUNT = 256;
+  private static final long MAX_TIMER_DELAY_MILLIS = 200;
 
   /** Receives the committed writes whose object no later mutation of the batch has replaced. */
   public interface CommitListener {
@@ -228,8 +229,27 @@ public final class RoutedWrites {
       if (delayMillis == 0) {
         sendAttempt();
       } else {
-        calls.getScheduler().schedule(delayMillis, this::sendAttempt);
+        scheduleAttempt(delayMillis);
       }
+    }
+
+    /**
+     * The clock of a frozen machine jumps when it resumes, so a timer can fire before the FIN that
+     * it was to wait for has had any time to arrive. Such a wait starts again.
+     */
+    private void scheduleAttempt(long delayMillis) {
+      long maxEndMillis = calls.getScheduler().getMillis() + delayMillis + MAX_TIMER_DELAY_MILLIS;
+      calls
+          .getScheduler()
+          .schedule(
+              delayMillis,
+              () -> {
+                if (calls.getScheduler().getMillis() > maxEndMillis) {
+                  calls.getScheduler().schedule(delayMillis, this::sendAttempt);
+                } else {
+                  sendAttempt();
+                }
+              });
     }
 
     private void rerouteLater(int refreshedGroupId) {
