@@ -89,7 +89,7 @@ public final class SegmentEraser {
 
   private void eraseUnleasedBlobs() throws IOException, InterruptedException {
     try {
-      SegmentPatch.repeatPending(store.getFiles());
+      repeatPendingPatch();
       store.sealAllSegments();
       List<Integer> segmentIds =
           index.listSegments().stream()
@@ -116,6 +116,16 @@ public final class SegmentEraser {
     } catch (IOException failure) {
       BlobStore.throwIfExhausted(failure);
       throw failure;
+    }
+  }
+
+  /** A compaction would pass the file to a new segment while the patch still writes to it. */
+  private void repeatPendingPatch() throws IOException, InterruptedException {
+    compactor.lock.lockInterruptibly();
+    try {
+      SegmentPatch.repeatPending(store.getFiles());
+    } finally {
+      compactor.lock.unlock();
     }
   }
 

@@ -54,6 +54,7 @@ abstract class BlobStoreFixture {
     volatile boolean lacksDescriptors;
     volatile long usableBytes = 1L << 40;
     volatile Runnable beforeRemoval = () -> {};
+    volatile Runnable afterPatchOpen = () -> {};
     volatile CompletableFuture<?> syncPermit = CompletableFuture.completedFuture(null);
 
     TrackedFiles(Path directory) throws IOException {
@@ -93,6 +94,13 @@ abstract class BlobStoreFixture {
       }
       checkDescriptors();
       return super.createSpare(segmentId);
+    }
+
+    @Override
+    FileChannel openForPatch(int segmentId) throws IOException {
+      FileChannel segment = super.openForPatch(segmentId);
+      afterPatchOpen.run();
+      return segment;
     }
 
     private FileChannel trackSegment(int segmentId, FileChannel segment) throws IOException {

@@ -205,4 +205,32 @@ class SegmentEraserTest extends BlobStoreFixture {
     assertThat(findBlobs(deleted)).isEmpty();
     assertThat(files.getPatchPath()).doesNotExist();
   }
+
+  @Test
+  void repeatsAPatchOnlyWhileNoCompactionCanReuseItsFile() throws Exception {
+    List<BlobRef> deleted = new ArrayList<>(writeBlobs(100, BLOB_LENGTH));
+    deleteBlobs(deleted, 10);
+    store.sealAllSegments();
+    files.fillDuringWrite = true;
+    assertThatThrownBy(this::eraseSegments).hasMessageContaining("No space");
+    files.fillDuringWrite = false;
+    files.usableBytes = 1L << 40;
+    store.getIndex().deleteBlobs(deleted, _ -> false);
+    Compactor compactor = new Compactor(store, () -> 0, 1, Long.MAX_VALUE, metrics);
+    FutureTask<List<BlobRef>> reuse =
+        new FutureTask<>(() -> {
+          compactor.compactSegments();
+          return writeBlobs(20, BLOB_LENGTH);
+        });
+    files.afterPatchOpen =
+        () -> {
+          files.afterPatchOpen = () -> {};
+          Thread.ofPlatform().start(reuse);
+          await().until(() -> reuse.isDone() || compactor.lock.hasQueuedThreads());
+        };
+
+    new SegmentEraser(store, compactor, Long.MAX_VALUE, metrics).eraseSegments();
+
+    assertStatus(reuse.get(), ReadStatus.FOUND);
+  }
 }
