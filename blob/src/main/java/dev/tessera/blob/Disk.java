@@ -1,6 +1,5 @@
 package dev.tessera.blob;
 
-import dev.tessera.blob.disk.DiskAdmission;
 import dev.tessera.blob.disk.DiskAdmission.Intent;
 import dev.tessera.blob.disk.DiskRefusal;
 import dev.tessera.blob.node.BackgroundScheduler;
@@ -126,7 +125,7 @@ final class Disk {
   /** Returns when the disk has been refused, has failed or has been stopped. */
   private void runStore(Request request) {
     try {
-      DiskAdmission.Result admitted = registry.admitDisk(directory, request.intent());
+      DiskRegistry.Admission admitted = registry.admitDisk(directory, request.intent());
       diskId = admitted.label().diskId();
       try {
         serveDisk(admitted, request);
@@ -150,7 +149,8 @@ final class Disk {
     }
   }
 
-  private void serveDisk(DiskAdmission.Result admitted, Request request) throws IOException {
+  private void serveDisk(DiskRegistry.Admission admitted, Request request)
+      throws IOException, DiskRefusal {
     CompletableFuture<@Nullable Throwable> end = new CompletableFuture<>();
     runEnd = end;
     if (stopRequest.isDone()) {
@@ -164,6 +164,7 @@ final class Disk {
         FileChannel.open(
             directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       lockDirectory(lockFile);
+      registry.checkMount(directory, admitted);
       if (admitted.hasOtherAge() && layout.settings().separatesIndexes()) {
         layout.prepareIndex(directory, admitted.label().diskId(), /* isStale= */ true);
       }
@@ -198,7 +199,7 @@ final class Disk {
   }
 
   private void serveStore(
-      DiskAdmission.Result admitted, Request request, CompletableFuture<@Nullable Throwable> end)
+      DiskRegistry.Admission admitted, Request request, CompletableFuture<@Nullable Throwable> end)
       throws IOException {
     long id = admitted.label().diskId();
     Thread.UncaughtExceptionHandler failureHandler =

@@ -39,6 +39,12 @@ final class DiskRegistry {
     T applyTo(DiskTable table) throws E;
   }
 
+  /** What identifies the disk of a directory. The node's own directory has no label. */
+  record Mount(long device, @Nullable DiskLabel label) {}
+
+  /** An admitted disk, and the {@code mount} on which that decision rests. */
+  record Admission(DiskLabel label, boolean hasOtherAge, Mount mount) {}
+
   private final DiskLayout layout;
   private final Peers peers;
   private final Runnable openListener;
@@ -137,7 +143,7 @@ final class DiskRegistry {
   }
 
   /** Reads {@code directory}, which may block. Call {@link #releaseDisk} after a success. */
-  DiskAdmission.Result admitDisk(Path directory, Intent intent) throws IOException, DiskRefusal {
+  Admission admitDisk(Path directory, Intent intent) throws IOException, DiskRefusal {
     boolean isNodeDirectory = directory.equals(layout.settings().nodeDirectory());
     if (!Files.isDirectory(directory)) {
       throw new DiskRefusal(State.MISSING, "it is not an accessible directory");
@@ -147,14 +153,15 @@ final class DiskRegistry {
     }
     long device = DiskLayout.readDevice(directory);
     DiskLabel label = isNodeDirectory ? null : layout.readLabel(directory);
+    Mount mount = new Mount(device, label);
     boolean hasFirstStore = label == null && layout.hasFirstStore(directory);
     String obstacle =
         label != null || isNodeDirectory ? null : layout.findFormatObstacle(directory);
     synchronized (this) {
       if (isNodeDirectory && !isStored && table.getMode() == DiskTable.Mode.SINGLE) {
         devicesByDiskId.put(DiskTable.FIRST_DISK_ID, device);
-        return new DiskAdmission.Result(
-            new DiskLabel(layout.nodeId(), DiskTable.FIRST_DISK_ID, 0), false);
+        return new Admission(
+            new DiskLabel(layout.nodeId(), DiskTable.FIRST_DISK_ID, 0), false, mount);
       }
       if (isNodeDirectory && !hasFirstStore) {
         checkFirstDiskIsFree(directory);
@@ -180,7 +187,19 @@ final class DiskRegistry {
                   .admitDisk(content, intent));
       devicesByDiskId.put(result.label().diskId(), device);
       CommonOptions.reserveThreads(devicesByDiskId.size());
-      return result;
+      return new Admission(result.label(), result.hasOtherAge(), mount);
+    }
+  }
+
+  /**
+   * Throws if {@code directory} has lost the disk of {@code admission}, whose label would otherwise
+   * be written to the empty mount point. Call it once an open file keeps the disk mounted.
+   */
+  void checkMount(Path directory, Admission admission) throws IOException, DiskRefusal {
+    if (!admission
+        .mount()
+        .equals(new Mount(DiskLayout.readDevice(directory), layout.readLabel(directory)))) {
+      throw new DiskRefusal(State.MISSING, "its disk was unmounted while the node opened it");
     }
   }
 

@@ -9,12 +9,15 @@ import dev.tessera.blob.store.BlobLocation;
 import dev.tessera.blob.store.BlobStore;
 import dev.tessera.blob.store.SegmentChecker;
 import dev.tessera.blob.store.VolumeState;
+import dev.tessera.protocol.blob.BlobRange;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
+import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.protocol.cluster.ClusterMap;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -125,7 +128,7 @@ final class VolumeHandover {
       }
       List<BlobRef> blobs = new ArrayList<>();
       batches.forEach(batch -> blobs.addAll(batch.listLiveBlobs()));
-      blobs.removeAll(store.getCorruptRecords().findMissing(blobs).keySet());
+      blobs.removeAll(findUnreadableBlobs(blobs));
       Set<BlobRef> deletedBlobs = new HashSet<>();
       for (NodeRef receiver : List.copyOf(receivers)) {
         if (!blobs.isEmpty() && !confirmBlobs(receiver, volume, blobs, deletedBlobs)) {
@@ -141,6 +144,21 @@ final class VolumeHandover {
       start = batches.getLast().key().getSuccessor();
     }
     return false;
+  }
+
+  /**
+   * A record that is marked as corrupt is read again, because no repair clears the marks of a
+   * removed volume, and a disk that goes offline fails the reads of intact records.
+   */
+  private Set<BlobRef> findUnreadableBlobs(List<BlobRef> blobs) {
+    Set<BlobRef> unreadableBlobs =
+        new HashSet<>(store.getCorruptRecords().findMissing(blobs).keySet());
+    unreadableBlobs.removeIf(blob -> {
+      BlobRange range = BlobRange.ofBlob(blob);
+      return store.readRange(range, ByteBuffer.allocate(range.getEncodedLength()))
+          == ReadStatus.FOUND;
+    });
+    return unreadableBlobs;
   }
 
   /**

@@ -21,10 +21,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 
@@ -143,6 +146,14 @@ class ManyDisksTest extends BlobClusterFixture {
     Path unmounted = Files.move(disk, disk.resolveSibling(disk.getFileName() + "-unmounted"));
     Files.createDirectory(disk);
     return unmounted;
+  }
+
+  /** Returns whether this thread edits the table of disks after it has read a label. */
+  private static boolean isAdmittingDisk() {
+    return Arrays.stream(Thread.currentThread().getStackTrace())
+        .map(StackTraceElement::getMethodName)
+        .toList()
+        .containsAll(List.of("admitDisk", "editTable"));
   }
 
   /** Writes until a write has met the fault of volume 1, and then expects three copies of each. */
@@ -320,6 +331,72 @@ class ManyDisksTest extends BlobClusterFixture {
     waitUntil(
         () -> getDisk(node, disk).state() == State.ONLINE && getDisk(node, disk).liveBytes() == 0);
     cluster.nodes.forEach(each -> cluster.assertStoredOn(each, contents));
+  }
+
+  @Test
+  void returningDiskHandsOverTheRecordsThatItCouldNotReadBeforeItsLoss() throws IOException {
+    startDisks(TIMEOUT_MILLIS);
+    List<Path> disks = cluster.nodes.stream().map(each -> findDisk(each, 1)).toList();
+    Path disk = disks.getFirst();
+    cluster.nodes.forEach(FaultyNode::stop);
+    unmountDisk(disks.get(1));
+    unmountDisk(disks.get(2));
+    Path segments;
+    try (Stream<Path> paths = Files.walk(disk)) {
+      segments =
+          disk.relativize(paths.filter(path -> path.endsWith("segments")).findAny().orElseThrow());
+    }
+    Path unreadable = Files.move(disk.resolve(segments), directory.resolve("unreadable"));
+    for (FaultyNode each : cluster.nodes) {
+      each.start();
+    }
+    waitUntil(() -> node.getCount("tessera.blob.corruptions") >= selectBlobs(1).size());
+    Path unmounted = unmountDisk(disk);
+    waitUntil(() ->
+        cluster.nodes.stream().allMatch(each -> getVolume(each, 1).fault() == StoreFault.LOST));
+    cluster.readmitReplicas(1, 1, 2, 3);
+    waitUntil(() -> cluster.nodes.stream().allMatch(each -> each.countLostBlobs() > 0));
+
+    DurableFiles.deleteDirectory(unmounted.resolve(segments));
+    Files.move(unreadable, unmounted.resolve(segments));
+    Files.delete(disk);
+    Files.move(unmounted, disk);
+
+    waitUntil(() -> {
+      DiskReport report = getDisk(node, disk);
+      return report.state() == State.ONLINE && report.liveBytes() == 0;
+    });
+    cluster.nodes.forEach(each -> cluster.assertStoredOn(each, contents));
+  }
+
+  @Test
+  void diskThatIsUnmountedDuringItsAdmissionGetsNoLabel() throws IOException {
+    startDisks(BlobCluster.NEVER_MILLIS);
+    Path disk = findDisk(node, 1);
+    Path unmounted = unmountDisk(disk);
+    waitUntil(() -> getDisk(node, disk).state() == State.MISSING);
+    CompletableFuture<Void> labelRead = new CompletableFuture<>();
+    CompletableFuture<Void> admissionPermit = new CompletableFuture<>();
+    node.mapSupplier =
+        () -> {
+          if (isAdmittingDisk() && Files.exists(disk.resolve(DiskLabel.FILE_NAME))) {
+            labelRead.complete(null);
+            admissionPermit.join();
+          }
+          return cluster.getMap();
+        };
+    Files.delete(disk);
+    Files.move(unmounted, disk);
+    try {
+      waitUntil(labelRead::isDone);
+      unmountDisk(disk);
+    } finally {
+      admissionPermit.complete(null);
+    }
+
+    assertThatThrownBy(() -> changeDisk(DiskAction.ADD, disk))
+        .hasMessageContaining("tessera disk replace");
+    assertThat(disk.resolve(DiskLabel.FILE_NAME)).doesNotExist();
   }
 
   @Test
