@@ -34,7 +34,9 @@ On 96 machines, a build with it (8598a804) peaked at 498,000 requests/s against 
 | Each moved leader moved ranges, 0.9 a second against 0.5. Blobs left their cell, so 45% were missing from refills against 15%, and volumes were copied to even that out. | Ranges wait 10 minutes. Small blobs ignore the mark, and no volume is balanced onto a marked node. |
 | About 45 changes in 10 minutes | 35 points for 5 s, instead of 30 for 3 s |
 
-A change of the map makes every storage node save all of it, so the marks of 750 nodes change only every 30 s. **The changed version has not run on a fleet.**
+A change of the map makes every storage node save all of it, so the marks of 750 nodes change only every 30 s.
+The changed version (270539ff) ran once on 96 slower machines. It peaked at 397,000 requests/s against 411,000 for 1ff1a382. In four phases of 10 s at about 285,000/s that tested busy loops on storage machines,
+the write p50 was 88, 108, 105 and 122 ms. **So no recovery within 15 s is shown on a fleet,** where other machines became slow by themselves meanwhile.
 
 ## On one machine
 

@@ -34,7 +34,7 @@ At 2,000 requests/s the cores were saturated. Each row is one run; times are sec
 | | 60e7eaae | 0.19 to 0.27 | 0.29 to 0.35 | 0.46, 0.51, **2.10** | 2.16 | 0.93 to 2.20 | 2.03 to 3.53 | 2 |
 
 **These runs show no gain in latency.** Timers were only 1 to 2 ms late, and zones had four members, so neither the margins nor the calls were large. The last run was behind before its first fault; its late epoch was not traced.
-Without idle cores, the return costs most: the zone's catch-up comes out of the same cores. A fleet has not yet run this.
+Without idle cores, the return costs most: the zone's catch-up comes out of the same cores.
 
 They did show two needless costs, which are removed:
 
@@ -42,6 +42,23 @@ They did show two needless costs, which are removed:
 - Without a zone, each small blob went to a random cell, over new connections, and each batch visited the state of every node.
 
 With the same processes at 600 requests/s, killing all witnesses cost 0.25 to 0.70 s, and their restart 0.24 to 0.86 s. The 5.3 s of [300 processes](outages-at-scale.md) was not measured again.
+
+## On 96 machines
+
+One run of 270539ff at 256,000 requests/s cut off 8 storage nodes, 2 witnesses and a coordinator. No request failed, and the verification had no violation. The load ended 5 s after the cut, so **the return was not measured.**
+
+| Step | Seconds from the first suspicion |
+|---|--:|
+| Half; 90% of the processes outside suspect the zone | 0.19; 0.27 |
+| The last election | 0.42 |
+| The last first epoch after the cut | 0.69 |
+| Five further replacements of working witnesses, each of 0.4 to 0.54 s | 1.2 to 3.2 |
+
+The generators' longest requests took **0.9 to 3.1 s, with a median of 2.5;** the goal is 1 s, and in the 10 s before the cut they took 0.35 to 0.8 s.
+
+The failover is therefore no longer the largest step. Afterwards, several surviving nodes were silent for 100 ms or more at a time, probably for lack of CPU time.
+With one replica gone, one such suspicion makes a witness report that it has no majority. The leader then replaces it, which needs the same two replicas and stops the group's writes.
+The next step is to keep a witness whose missing replica is slow for the leader too. That was not built.
 
 ## What still grows with the cluster
 
