@@ -2,6 +2,7 @@ package dev.tessera.gateway.encryption;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.security.DrbgParameters;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import javax.crypto.Cipher;
@@ -14,7 +15,7 @@ final class Primitives {
 
   /** The default generator has one lock for all threads, and reads a device. */
   private static final ThreadLocal<SecureRandom> GENERATORS =
-      ThreadLocal.withInitial(() -> callProvider(() -> SecureRandom.getInstance("DRBG")));
+      ThreadLocal.withInitial(Primitives::createGenerator);
 
   private static final ThreadLocal<KDF> DERIVATIONS =
       ThreadLocal.withInitial(() -> callProvider(() -> KDF.getInstance("HKDF-SHA256")));
@@ -36,6 +37,11 @@ final class Primitives {
 
   static Cipher createCipher(String transformation) {
     return callProvider(() -> Cipher.getInstance(transformation));
+  }
+
+  /** Without parameters, a DRBG has a security strength of 128 bits, which is less than a key. */
+  static SecureRandom createGenerator() {
+    return callProvider(() -> SecureRandom.getInstance("DRBG", DrbgParameters.instantiation(Byte.SIZE * KEY_BYTES, DrbgParameters.Capability.NONE, null)));
   }
 
   static byte[] generateBytes(int length) {
