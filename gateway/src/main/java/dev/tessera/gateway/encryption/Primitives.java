@@ -41,7 +41,11 @@ final class Primitives {
 
   /** Without parameters, a DRBG has a security strength of 128 bits, which is less than a key. */
   static SecureRandom createGenerator() {
-    return callProvider(() -> SecureRandom.getInstance("DRBG", DrbgParameters.instantiation(Byte.SIZE * KEY_BYTES, DrbgParameters.Capability.NONE, null)));
+    return callProvider(() ->
+        SecureRandom.getInstance(
+            "DRBG",
+            DrbgParameters.instantiation(
+                Byte.SIZE * KEY_BYTES, DrbgParameters.Capability.NONE, null)));
   }
 
   static byte[] generateBytes(int length) {
