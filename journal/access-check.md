@@ -17,7 +17,7 @@ A revoked session gets 409 instead of 403 from CreateBucket on the denied bucket
 
 ## What held
 
-The scripts ran before and after the fixes to the responses and copies.
+The tests ran before and after the fixes to the responses and copies, except that events and files were searched only afterwards.
 
 | Promise | Test |
 |---|---|
