@@ -10,7 +10,9 @@ import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Cluster-wide gauges. Only the leader has values; the other coordinators report 0. */
@@ -66,21 +68,31 @@ final class ClusterMetrics {
   void setStatus(@Nullable ClusterStatus status) {
     this.status = status;
     List<NodeStatus> nodes = status == null ? List.of() : status.nodes();
+    List<String> nodeNames = nodes.stream().map(node -> node.info().name()).toList();
     ErasureStatus erasure = status == null ? null : status.erasure();
-    erasureHolders.register(
-        (erasure == null ? List.<ErasureStatus.Holder>of() : erasure.holders())
-            .stream()
-                .map(ErasureStatus.Holder::nodeName)
-                .distinct()
-                .<MultiGauge.Row<?>>map(name -> MultiGauge.Row.of(Tags.of("node_name", name), 1))
-                .toList());
-    impairedNodes.register(
-        nodes.stream()
-            .map(node -> node.info().name())
+    List<ErasureStatus.Holder> holders = erasure == null ? List.of() : erasure.holders();
+    registerFlags(impairedNodes, nodeNames.stream(), this::isImpaired);
+    registerFlags(
+        erasureHolders,
+        Stream.concat(nodeNames.stream(), holders.stream().map(ErasureStatus.Holder::nodeName)),
+        this::isErasureHolder);
+  }
+
+  private static void registerFlags(
+      MultiGauge gauge, Stream<String> nodeNames, Predicate<String> isSet) {
+    gauge.register(
+        nodeNames
             .distinct()
             .<MultiGauge.Row<?>>map(name ->
-                MultiGauge.Row.of(Tags.of("node_name", name), () -> isImpaired(name) ? 1 : 0))
+                MultiGauge.Row.of(Tags.of("node_name", name), () -> isSet.test(name) ? 1 : 0))
             .toList());
+  }
+
+  private boolean isErasureHolder(String nodeName) {
+    ClusterStatus current = status;
+    ErasureStatus erasure = current == null ? null : current.erasure();
+    return erasure != null
+        && erasure.holders().stream().anyMatch(holder -> holder.nodeName().equals(nodeName));
   }
 
   private boolean isImpaired(String nodeName) {

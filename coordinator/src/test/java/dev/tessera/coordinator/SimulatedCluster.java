@@ -15,6 +15,7 @@ import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.WireVersions;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -177,8 +178,11 @@ final class SimulatedCluster {
     return network.await(admin.getStatus());
   }
 
+  /** Returns the sum over all values of the gauge's tags. */
   double getLeaderGauge(String name) {
-    return nodes.get(raft.getLeader().address()).meters.get(name).gauge().value();
+    return nodes.get(raft.getLeader().address()).meters.get(name).gauges().stream()
+        .mapToDouble(Gauge::value)
+        .sum();
   }
 
   long execute(Command command) {
