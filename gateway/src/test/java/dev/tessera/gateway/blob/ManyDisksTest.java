@@ -30,6 +30,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each of three nodes has two disks apart from its indexes, and one of two volumes on each. */
 class ManyDisksTest extends BlobClusterFixture {
@@ -103,17 +105,18 @@ class ManyDisksTest extends BlobClusterFixture {
         .orElse(new VolumeReport(volumeId, 0, 0, List.of(), 0, 0));
   }
 
+  private boolean hasCompleteReplicas(Volume volume) {
+    return cluster.nodes.stream()
+        .map(each -> getVolume(each, volume.id()))
+        .allMatch(report ->
+            report.membershipVersion() == volume.membershipVersion()
+                && report.unsyncedPeers().isEmpty()
+                && report.corruptCount() == 0
+                && report.fault() == null);
+  }
+
   private void awaitCompleteReplicas() {
-    for (Volume volume : cluster.getMap().volumes()) {
-      waitUntil(() ->
-          cluster.nodes.stream()
-              .map(each -> getVolume(each, volume.id()))
-              .allMatch(report ->
-                  report.membershipVersion() == volume.membershipVersion()
-                      && report.unsyncedPeers().isEmpty()
-                      && report.corruptCount() == 0
-                      && report.fault() == null));
-    }
+    cluster.getMap().volumes().forEach(volume -> waitUntil(() -> hasCompleteReplicas(volume)));
   }
 
   /** Takes the coordinator's steps for volume 1, and checks that the node alone has all blobs. */
@@ -239,27 +242,34 @@ class ManyDisksTest extends BlobClusterFixture {
     assertThat(getDisk(node, disk).state()).isEqualTo(State.ONLINE);
   }
 
-  @Test
-  void swappedDisksKeepTheirVolumes() throws IOException {
-    startDisks(TIMEOUT_MILLIS);
+  @ParameterizedTest
+  @ValueSource(longs = {TIMEOUT_MILLIS, Long.MAX_VALUE})
+  void swappedDisksKeepTheirVolumes(long timeoutMillis) throws IOException {
+    startDisks(timeoutMillis);
     Path first = findDisk(node, 1);
     Path second = findDisk(node, 2);
+    long firstBytes = getDisk(node, first).liveBytes();
+    long secondBytes = getDisk(node, second).liveBytes();
+    assertThat(firstBytes).isNotEqualTo(secondBytes);
     Path temporary = Files.move(first, directory.resolve("temporary"));
     Files.move(second, first);
     Files.move(temporary, second);
 
-    waitUntil(
-        () -> getDisk(node, second).liveBytes() >= BlobCluster.sumLengths(selectBlobs(1).keySet()));
-    for (int volumeId : List.of(1, 2)) {
-      waitUntil(() -> {
+    waitUntil(() ->
+        getDisk(node, second).liveBytes() >= firstBytes
+            && getDisk(node, first).liveBytes() >= secondBytes);
+    // Only a disk that was closed for longer than timeoutMillis needs a coordinator.
+    waitUntil(() -> {
+      for (int volumeId : List.of(1, 2)) {
         if (getVolume(node, volumeId).fault() == StoreFault.LOST) {
+          assertThat(timeoutMillis).isEqualTo(TIMEOUT_MILLIS);
           cluster.readmitReplicas(volumeId, node.ref.id());
         }
-        return getVolume(node, volumeId).fault() == null
-            && getVolume(node, volumeId).liveBytes() > 0;
-      });
-    }
-    awaitCompleteReplicas();
+      }
+      return cluster.getMap().volumes().stream().allMatch(this::hasCompleteReplicas);
+    });
+    assertThat(findDisk(node, 1)).isEqualTo(second);
+    assertThat(findDisk(node, 2)).isEqualTo(first);
     cluster.assertStoredOn(node, contents);
   }
 
