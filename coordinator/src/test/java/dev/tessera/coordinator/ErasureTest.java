@@ -10,6 +10,7 @@ import dev.tessera.protocol.cluster.ErasureReport;
 import dev.tessera.protocol.cluster.ErasureStatus;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.StateDelta;
+import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -118,6 +119,21 @@ class ErasureTest {
     reports.remove("storage1");
     assertThat(getErasure().erasedBeforeMillis()).isEqualTo(112 * DAY_MILLIS);
     reports.put("storage1", new ErasureReport(103 * DAY_MILLIS, 103 * DAY_MILLIS, "old"));
+    assertThat(getErasure().erasedBeforeMillis()).isEqualTo(103 * DAY_MILLIS);
+  }
+
+  @Test
+  @ExpectedFailure("KI-132: the unknown time of one part hides the time of an old disk")
+  void fallsForAnOldDiskBesideANewReplica() {
+    setClocks(140);
+    reportDay(112);
+    getErasure();
+
+    reports.put(
+        "storage1",
+        new ErasureReport(103 * DAY_MILLIS, 103 * DAY_MILLIS, "old")
+            .merge(ErasureReport.ofMetadata(0, "new")));
+
     assertThat(getErasure().erasedBeforeMillis()).isEqualTo(103 * DAY_MILLIS);
   }
 
