@@ -72,4 +72,25 @@ The second and third builds also had [small blobs through the leader](bodies-thr
 The other runs had 3.5 to 4.6 s at the same point, and only the last one passed.
 
 A run of c8223396 with `--seed 2 --duration 150 --faults kill,pause,cut --roles storage,storage,witness` failed. In one of its six faults, a write took 5.6 s in a single request, 20 s after a killed node's restart; the other five had at most 3.2 s.
-A download of a deleted object also reached its client's timeout of 40 s, without an error in the gateway's log. Neither was traced. The slow requests are KI-92.
+A download of a deleted object also reached its client's timeout of 40 s, without an error in the gateway's log. The write was not traced. The slow requests are KI-92.
+
+## A later check
+
+A model that did not write these changes checked two of their results.
+
+**A slow gateway beside a fast one.** `SaturatedWriteTest` limits only the 99th percentile of that case, which leaves seven of about 630 writes unchecked. Over seeds 1 to 9, the longest write took 4.0 to 4.8 s with eight seeds, and 5.04 s with seed 7.
+So four clients suffice to miss P4. KI-91 now says so, and an expected failure searches the seeds with the limit on every write.
+
+**The download that timed out** had 21.3 MB. Its client sleeps for 25 s in all, and allows 15 s more. No process was paused in that time, and the client's other calls ended at most 0.5 s apart.
+The record has no byte count for it, but the four other downloads with that pace under the flood needed 0.45 to 0.56 s more for each MB. This one needed over 0.70 s.
+
+A second run under the flood timed each `recv`, and took the arrival of its data from `TCP_INFO`:
+
+| Size, MB | Total, s | Sleeping, s | Waiting in `recv`, s | Of that, after the data had arrived, s | Waits | Longest wait, s |
+|--:|--:|--:|--:|--:|--:|--:|
+| 9.5 | 27.9 | 25.2 | 2.5 | 0.04 | 25 | 0.5 |
+| 16.8 | 36.1 | 25.3 | 9.7 | 0.4 | 69 | 1.0 |
+| 23.2 | 37.9 | 25.6 | 11.8 | 0.7 | 90 | 0.9 |
+
+The client was not starved, and no download stalled: each waited for its gateway many times. By the code, `Download` reads nothing ahead for a [slow client](slow-clients.md), so every slice adds a round trip to storage, which saturation stretches to 0.1 s or more.
+The gateway's side of these waits was not timed. This is KI-105. Reading one slice ahead while memory is free would hide the round trips, and was not tried.

@@ -25,10 +25,11 @@ class SaturatedWriteTest {
   private static final int P4_LIMIT_MILLIS = 5_000;
   private static final int RETRY_DELAY_MILLIS = 100;
   private static final int MAX_PAUSE_MILLIS = 2_000;
+  private static final int MAX_SEED = 50;
   private static final Mutation MUTATION =
       new Mutation.DeleteObject(KeySpace.KEYS.getFirst(), new Condition("*", false));
 
-  private final Simulator simulator = new Simulator(1, false);
+  private Simulator simulator = new Simulator(1, false);
   private final List<Long> latenciesMillis = new ArrayList<>();
 
   /** Beside a fast gateway, a slow one must be overtaken twice before the other waits for it. */
@@ -40,6 +41,20 @@ class SaturatedWriteTest {
     simulator.runFor(300_000);
 
     checkLatency(percentile);
+  }
+
+  /** Few seeds exceed the limit, and any change of the random numbers selects other ones. */
+  @Test
+  @ExpectedFailure("A slow gateway's write is overtaken repeatedly before a fast one waits for it")
+  void finishesEveryWriteOfASlowGatewayBesideAFastOneWithinTheLimit() {
+    for (int seed = 1; seed <= MAX_SEED; seed++) {
+      simulator = new Simulator(seed, false);
+      latenciesMillis.clear();
+      startClients(500, 10, /* clientsPerGateway= */ 2);
+      simulator.runFor(300_000);
+
+      checkLatency(/* percentile= */ 100);
+    }
   }
 
   @Test
