@@ -81,7 +81,7 @@ A model that did not write these changes checked two of their results.
 **A slow gateway beside a fast one.** `SaturatedWriteTest` limits only the 99th percentile of that case, which leaves seven of about 630 writes unchecked. Over seeds 1 to 9, the longest write took 4.0 to 4.8 s with eight seeds, and 5.04 s with seed 7.
 So four clients suffice to miss P4. KI-91 now says so, and an expected failure searches the seeds with the limit on every write.
 
-**The download that timed out** had 21.3 MB. Its client sleeps for 25 s in all, and allows 15 s more. No process was paused in that time, and the client's other calls ended at most 0.5 s apart.
+**The download that timed out** had 21.3 MB. Its client sleeps for 25 s in all, and allows 15 s more. No process was paused in that time, and the client's other calls ended at most 0.7 s apart.
 The record has no byte count for it, but the four other downloads with that pace under the flood needed 0.45 to 0.56 s more for each MB. This one needed over 0.70 s.
 
 A second run under the flood timed each `recv`, and took the arrival of its data from `TCP_INFO`:
