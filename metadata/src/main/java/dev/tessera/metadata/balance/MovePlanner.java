@@ -57,6 +57,26 @@ public final class MovePlanner {
   /** A group that moved nothing is no source for the same reason for this many rounds. */
   private static final int RETRY_ROUND_COUNT = 3;
 
+  /**
+   * Loads that drift, as under a hypervisor, would keep ranges moving, which costs more than the
+   * imbalance (journal/time-with-slow-machines.md). So once the cluster has made this many recent
+   * corrections for each group, the margin widens by {@link #MARGIN_PER_CORRECTION} for each more.
+   */
+  private static final double FREE_CORRECTION_COUNT = 0.5;
+
+  private static final double MARGIN_PER_CORRECTION = 0.7;
+
+  /** Below a half, so that an idle group still gets a range. */
+  private static final double MAX_DRIFT_MARGIN = 0.45;
+
+  /** The count of corrections halves in 600 rounds. */
+  private static final double CORRECTION_DECAY = Math.pow(0.5, 1 / 600.0);
+
+  /** A move by load is a <i>correction</i> if no group has had a lower load for a while. */
+  private static final double MIN_SPREAD_LOAD = 0.25;
+
+  private static final int SPREADING_ROUND_COUNT = 20;
+
   private static final double RATE_SMOOTHING = 0.3;
 
   /**
@@ -129,6 +149,8 @@ public final class MovePlanner {
   /** About the standard deviation of one report's share, relative to that share. */
   private double noise;
 
+  private double correctionCount;
+  private long spreadingEndRound;
   private long roundIndex;
   private long balancingEndRound;
   private long settlingEndRound;
@@ -145,6 +167,7 @@ public final class MovePlanner {
       Map<Integer, GroupStatus> statuses,
       Set<Integer> healthyGroupIds) {
     roundIndex++;
+    correctionCount *= CORRECTION_DECAY;
     Load total = statuses.values().stream().map(LoadHistory::getRates).reduce(Load.ZERO, Load::add);
     clusterRates = clusterRates.multiply(1 - RATE_SMOOTHING).add(total.multiply(RATE_SMOOTHING));
     peakLeaderCost = Math.max(PEAK_DECAY * peakLeaderCost, clusterRates.getLeaderCost());
@@ -173,6 +196,9 @@ public final class MovePlanner {
     retryRounds.remove(new Attempt(move.sourceGroupId(), move.reason()));
     if (move.reason() != Reason.LOAD) {
       return List.of();
+    }
+    if (roundIndex >= spreadingEndRound) {
+      correctionCount++;
     }
     balancingEndRound = roundIndex + BALANCING_ROUND_COUNT;
     return new Round().planMovesByLoad();
@@ -258,6 +284,10 @@ public final class MovePlanner {
               .anyMatch(group ->
                   getHistory(group.id()).isMoving()
                       && loads.getLeaderLoad(group) > 1 + PREDICTION_MARGIN);
+      if (placements.stream()
+          .anyMatch(group -> loads.getLeaderLoad(group) < MIN_SPREAD_LOAD && isHealthy(group))) {
+        spreadingEndRound = roundIndex + SPREADING_ROUND_COUNT;
+      }
       for (GroupPlacement placement : placements) {
         GroupStatus status = survey.statuses.get(placement.id());
         LoadHistory history = getHistory(placement.id());
@@ -393,8 +423,12 @@ public final class MovePlanner {
           : Optional.of(predecessors.get(Math.floorMod(attemptCount, predecessors.size())));
     }
 
+    private boolean isHealthy(GroupPlacement group) {
+      return survey.healthyGroupIds.contains(group.id());
+    }
+
     private boolean acceptsRange(Group group) {
-      return survey.healthyGroupIds.contains(group.placement.id())
+      return isHealthy(group.placement)
           && roundIndex >= receivingRounds.getOrDefault(group.placement.id(), 0L);
     }
 
@@ -412,6 +446,11 @@ public final class MovePlanner {
               : roundIndex < balancingEndRound
                   ? MoveEffect.BALANCED_MARGIN
                   : MoveEffect.UNBALANCED_MARGIN;
+      double excessCount = correctionCount / survey.placements.size() - FREE_CORRECTION_COUNT;
+      if (excessCount > 0) {
+        double driftMargin = MoveEffect.UNBALANCED_MARGIN + MARGIN_PER_CORRECTION * excessCount;
+        margin = Math.max(margin, Math.min(MAX_DRIFT_MARGIN, driftMargin));
+      }
       return Math.max(
           margin + NOISE_MARGIN / (sampleCount * sampleCount),
           MIN_STANDARD_ERROR_COUNT * deviation / Math.sqrt(sampleCount));

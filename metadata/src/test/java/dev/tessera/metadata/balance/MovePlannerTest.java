@@ -145,6 +145,37 @@ class MovePlannerTest {
   }
 
   @Test
+  void movesLittleWhileLoadsDriftButStillUsesAnAddedCell() {
+    ModeledGroups cluster = new ModeledGroups(8);
+    cluster.runWorkload(mainWorkload, 60);
+
+    int moveCount = 0;
+    for (int period = 0; period < 10; period++) {
+      moveCount += cluster.runWorkload(createSkewedWorkload(), 30).moveCount();
+    }
+    assertThat(moveCount).isLessThan(2 * cluster.groups.size());
+
+    cluster.addCell();
+    cluster.runWorkload(mainWorkload, 20);
+    assertThat(cluster.groups).allMatch(group -> !group.ranges.isEmpty());
+  }
+
+  /** Each of 32 sets of users gets 70% to 130% of its requests. */
+  private Workload createSkewedWorkload() {
+    double[] weights = random.doubles(32, 0.7, 1.3).toArray();
+    Supplier<ObjectKey> keys =
+        () -> {
+          double position;
+          do {
+            position = random.nextDouble();
+          } while (random.nextDouble(1.3) > weights[(int) (position * weights.length)]);
+          int user = (int) (position * position * USER_COUNT);
+          return ObjectKey.of(9, (USER_COUNT + user) + "/IMG_" + random.nextInt(30));
+        };
+    return new Workload(MAIN_MIX, keys, keys);
+  }
+
+  @Test
   void givesRangesToAddedGroupsWhileTheOthersFluctuateWidely() {
     ModeledGroups cluster = new ModeledGroups(2);
     cluster.burstFactor = () -> random.nextDouble(2);
