@@ -4,6 +4,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Where the time goes
 
+- [Where the time goes with slow machines and conditional refills](time-with-slow-machines.md)
 - [100 million objects with blobs](hundred-million-objects.md)
 - [One group's write rate](apply-thread.md)
 - [The stalls of long runs are the disk's bandwidth](disk-bandwidth.md)
@@ -74,6 +75,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Admission and overload
 
+- [Uploads that arrive one packet at a time](cellular-uploads.md)
 - [Sharing a gateway and the storage nodes among users](fair-sharing.md)
 - [Twice the peak on a gateway that is the limit](gateway-overload.md)
 - [One admission rule](admission-rule.md)
@@ -152,6 +154,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Access keys and security
 
+- [A check of encryption and bucket policies](access-check.md)
 - [Encryption at rest](encryption.md)
 - [Where a bucket's policy lives, and what it may say](bucket-policies.md)
 - [One key could evict the audit records of others](audit-eviction.md)

@@ -15,16 +15,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SlowNodeDetectorTest {
-  private static final int NODE_COUNT = 750;
+  private static final int MACHINE_COUNT = 750;
 
   /** Every second, each machine becomes slow or recovers with a small probability. */
   @Test
   void changesTheMapOfALargeNoisyClusterRarely() {
     Random random = new Random(1);
     SlowNodeDetector detector = new SlowNodeDetector();
-    boolean[] isSlow = new boolean[NODE_COUNT];
+    boolean[] isSlow = new boolean[MACHINE_COUNT];
     List<NodeInfo> nodes =
-        IntStream.range(0, NODE_COUNT)
+        IntStream.range(0, MACHINE_COUNT)
             .mapToObj(id ->
                 new NodeInfo(
                     new NodeRef(id, "storage-" + id),
@@ -37,7 +37,7 @@ class SlowNodeDetectorTest {
             .toList();
     int changeCount = 0;
     for (int second = 0; second < 300; second++) {
-      for (int id = 0; id < NODE_COUNT; id++) {
+      for (int id = 0; id < MACHINE_COUNT; id++) {
         isSlow[id] = random.nextDouble() < (isSlow[id] ? 0.95 : 0.005);
       }
       List<ObservedNode> observed =
@@ -51,7 +51,7 @@ class SlowNodeDetectorTest {
       nodes = marked;
     }
     assertThat(changeCount).isBetween(5, 10);
-    assertThat(nodes).filteredOn(NodeInfo::slow).hasSizeBetween(1, NODE_COUNT / 3);
+    assertThat(nodes).filteredOn(NodeInfo::slow).hasSizeBetween(1, MACHINE_COUNT / 3);
   }
 
   private static ObservedNode observeNode(NodeInfo node, boolean isSlow) {
