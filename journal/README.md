@@ -339,6 +339,8 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Tests, checks and formats
 
+- [A check of the promises after notifications, encryption and conditional refills](promise-check.md)
+- [A check of the erasure and of many disks](deletion-check.md)
 - [An independent check of tenants](tenant-check.md)
 - [An independent check of cache pools, pacing and the stricter write fence](pool-and-fence-check.md)
 - [chaos passed a build without epoch confirmation](chaos-epoch-confirmation.md)

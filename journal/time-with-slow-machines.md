@@ -65,3 +65,21 @@ The slowest gateway lost 25% of its CPU time to its host, and the three slowest 
 | A zone is cut off at 256,000/s: the generators' longest outage, median and maximum | not run | 2.5 s; 3.1 s |
 
 So the marks show no gain here, although the second column's cluster was ten minutes older. The zone's cut never took the rate below 241,000/s, and the load ended before the zone returned. All 7.6 million keys were right afterwards.
+
+## On 204 machines
+
+**Question.** Can one bucket serve 1,000,000 requests/s for 60 s? **Yes, once, without pools and with 184,000 requests in flight.** [Scaling](../docs/scaling.md#a-million-requests-a-second) has the method, the rates and the latencies. No smaller fleet was tried, and the keys were not read back afterwards.
+The limit is 2,920,000, a trivial server's rate for each of 80 gateways.
+
+| | Pools of 16 | No pools | No pools, 2,304 in flight |
+|---|--:|--:|--:|
+| Generators finished: half; 90%; last, s | 60.9; 61.2; 61.2 | 60.6; 61.0; 62.4 | 60.6; 60.9; 61.3 |
+| Gateway machines: user; kernel; tunnel and other; stolen; idle | 23; 9; 33; 12; 22% | 24; 10; 33; 16; 17% | 24; 9; 33; 18; 16% |
+| Generator machines, likewise | 6; 6; 42; 13; 33% | 8; 6; 44; 15; 28% | 8; 7; 43; 17; 25% |
+| Storage machines, likewise; and disk wait | 14; 7; 12; 14; 50%; 3% | 21; 8; 15; 15; 34%; 7% | 24; 10; 14; 20; 22%; 10% |
+| µs per request: gateways; storage | 128; 74 | 108; 83 | 103; 93 |
+| Flushes of gateways per request | 0.39 | 0.22 | 0.21 |
+| Metadata hit rate | 52% | 6% | 11% |
+
+With pools, the slowest gateways and storage nodes mostly lost 27 to 54% of their CPU time to their hosts.
+**Pools lost 16% here, although they [won with 96 gateways](cache-pools.md#with-96-gateways) and smaller storage nodes.** They ran first, on colder storage nodes. The number of gateways alone therefore does not tell whether a pool wins, and the default still follows only that number.
