@@ -3,7 +3,7 @@
 **Problem.** The [earlier limits](admission.md) rejected requests of an idle cluster. One of them measured a write from its first byte, so slow uploaders under one prefix got `SlowDown`.
 It also capped a prefix at 1,024 writes per event loop with a target of 50 ms, which a cluster that is not saturated can exceed at 60,000 writes/s. A shed write had no priority, and users were not told apart.
 
-**Rule.** A request is shed if one of its scopes has too many requests that wait for the cluster, for its priority. [The architecture](../docs/architecture.md#admission) has the numbers.
+**Rule.** A request is shed if one of its scopes has too many requests that wait for the cluster, for its priority. [The architecture](../docs/design/load.md#admission) has the numbers.
 
 On real processes, 3,000 small uploads a second went to one prefix, each with its body 100 ms after its head. The cluster had one gateway with one event loop, and shared four cores with the generator.
 In one run of 8 s each, 0.2.0 accepted 25% of them and sent 102,051 503s. This rule accepted all, without a 503.

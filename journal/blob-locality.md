@@ -5,7 +5,7 @@ On [96 machines](time-after-shared-queues.md), a missed GET took a second round 
 With 750 blob nodes, each gateway would call all of them, with one item in each packet.
 
 ## Design
-A gateway writes a small blob to a volume on the three nodes of its key's group. The leader caches it, and attaches it to refills. [The manual](../docs/blob-storage.md#small-blobs-and-their-keys) has the rules.
+A gateway writes a small blob to a volume on the three nodes of its key's group. The leader caches it, and attaches it to refills. [The manual](../docs/design/blob-storage.md#small-blobs-and-their-keys) has the rules.
 
 | Choice | Alternative | Reason |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **Found by** a model that tested real processes. This bug is partly fixed.
 
-**Symptom.** Another program filled all three disks completely. The metadata replicas stopped, and GETs got 503, although [reads are promised to continue](../docs/blob-storage.md#collection).
+**Symptom.** Another program filled all three disks completely. The metadata replicas stopped, and GETs got 503, although [reads are promised to continue](../docs/design/blob-storage.md#collection).
 
 **Cause.** The reserve of free space binds only Tessera's own writes. Snapshots, the ticks of the clock and even rejected writes need new blocks. Any failed write stops a replica, and it cannot reopen without space.
 

@@ -12,7 +12,7 @@
 
 **Cause.** `CallHistory.findResult` took a second request with the same number for a new call, and every other match for a retry.
 
-**Rule.** A request succeeds without an effect only if it is a retry. If it may be either, it gets 503. [The table](../docs/architecture.md#retries-and-late-writes) has the cases.
+**Rule.** A request succeeds without an effect only if it is a retry. If it may be either, it gets 503. [The table](../docs/design/retries.md#retries-and-late-writes) has the cases.
 
 - A row keeps only the last content, so A, B, A applies. An overtaken attempt gets 503 instead of the stored result.
 - A new call that reuses a number removes the stored result, which its own retries would otherwise get.

@@ -10,7 +10,7 @@ The goals, in their order of priority:
 2. A write that was delayed in a gateway or the cluster never undoes a later one, also behind a proxy.
 3. Ordinary clients see no new errors, and concurrent unconditional writes of one key keep succeeding.
 
-[The architecture](../docs/architecture.md#retries-and-late-writes) describes the result. Only the bold options below were built, so the others have arguments and no numbers.
+[The architecture](../docs/design/retries.md#retries-and-late-writes) describes the result. Only the bold options below were built, so the others have arguments and no numbers.
 
 ## What orders two writes
 
