@@ -58,7 +58,18 @@ The generators' longest requests took **0.9 to 3.1 s, with a median of 2.5;** th
 
 The failover is therefore no longer the largest step. Afterwards, several surviving nodes were silent for 100 ms or more at a time, probably for lack of CPU time.
 With one replica gone, one such suspicion makes a witness report that it has no majority. The leader then replaces it, which needs the same two replicas and stops the group's writes.
-The next step is to keep a witness whose missing replica is slow for the leader too. That was not built.
+
+## Keeping a witness beside a slow replica
+
+| Option | Verdict |
+|---|---|
+| Ask the leader's failure detector | Not built. The two detectors have different timeouts, so the witness often suspects first. |
+| Ignore reports for a fixed time | Not built. It must outlast every stall, and a cut-off witness would stay as long. |
+| **The leader polls the fence set during the reports** | Chosen. The witness is replaced 30 ms after a prompt poll, or 250 ms after a slow one. Reports that last 2 s replace it in any case. |
+
+Writes continue meanwhile, because the witness has raised their markers. It validates nothing without confirmations, so P2 and P5 do not depend on the rule.
+In the simulation, one follower is paused and the other stalls three times for 100 to 700 ms. No witness was replaced in 400 seeds; without the rule, the first seed replaces one.
+A witness that is cut off from the followers alone is still replaced within 400 ms. A first version that waited 100 ms after any poll missed that limit in 3 of 10 seeds.
 
 ## What still grows with the cluster
 

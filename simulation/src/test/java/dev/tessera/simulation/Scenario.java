@@ -152,7 +152,9 @@ public enum Scenario {
       MOVE_RANGE,
       DELETE_BUCKET),
   /** Writes wait in gateways while the storage nodes restart, and so forget the later writes. */
-  RESTORED_LEADERS(DELAY_WRITES, DELAY_WRITES, DELAY_WRITES, RESTART_STORAGE_BEHIND_WITNESS);
+  RESTORED_LEADERS(DELAY_WRITES, DELAY_WRITES, DELAY_WRITES, RESTART_STORAGE_BEHIND_WITNESS),
+  /** See {@link WitnessFaults}. */
+  MISSING_CONFIRMATIONS(PAUSE_NODE, PARTITION_WITNESS);
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<Fault> faults;
@@ -166,6 +168,9 @@ public enum Scenario {
     // ALL_FAULTS gets three shares. The scenarios after it run with an earlier one.
     int lastIndex = List.of(values()).indexOf(ALL_FAULTS);
     Scenario scenario = values()[Math.min(Math.floorMod(seed, lastIndex + 3), lastIndex)];
+    if (scenario == WITNESS_FAILOVER) {
+      return List.of(scenario, MISSING_CONFIRMATIONS);
+    }
     if (scenario == REPLICA_CHANGES) {
       return List.of(scenario, RECOVERY);
     }

@@ -171,6 +171,8 @@ public final class Simulation {
       corruptWitness();
     } else if (scenario == Scenario.LEADER_FAILOVER) {
       LeaderFaults.injectFaults(cluster, nodeFaults);
+    } else if (scenario == Scenario.MISSING_CONFIRMATIONS) {
+      new WitnessFaults(cluster, nodeFaults).injectFaults();
     } else if (scenario == Scenario.DIVERGED_LEADER) {
       workload.stop();
       versioning.stop();

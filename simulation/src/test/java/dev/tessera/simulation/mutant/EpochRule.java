@@ -7,6 +7,7 @@ import static dev.tessera.simulation.Invariant.P4_FAILOVER;
 import static dev.tessera.simulation.Invariant.P5_FENCING;
 import static dev.tessera.simulation.Scenario.EPOCH_CHANGES;
 import static dev.tessera.simulation.Scenario.LEADER_FAILOVER;
+import static dev.tessera.simulation.Scenario.MISSING_CONFIRMATIONS;
 import static dev.tessera.simulation.Scenario.MOVES;
 import static dev.tessera.simulation.Scenario.OLD_EPOCHS;
 import static dev.tessera.simulation.Scenario.RECOVERY;
@@ -28,8 +29,15 @@ enum EpochRule implements Rule {
   NO_PROPOSAL_AFTER_SEAL(
       new Patch(
           "WritePipeline",
-          "stopped || !response.confirming()",
-          "(stopped && !$OFF) || !response.confirming()")),
+          "stopped || (!response.confirming()",
+          "(stopped && !$OFF) || (!response.confirming()")),
+  WITNESS_KEPT_BESIDE_SLOW_REPLICA(
+      new Patch(
+          "ConfirmationMonitor",
+          "!isConfirmed || nowMillis - lastPollMillis > MAX_POLL_GAP_MILLIS",
+          "!$OFF && ($0)")),
+  WITNESS_REPLACED_BESIDE_PROMPT_MAJORITY(
+      replaceValue("ConfirmationMonitor", "hasPromptMajority(nowMillis)", "false")),
   EPOCH_CHANGE_AFTER_FAILED_PROPOSAL(
       new Patch(
           "WritePipeline",
@@ -67,6 +75,9 @@ enum EpochRule implements Rule {
               new Mutant(
                   List.of(APPLY_TIME_EPOCH_CHECK, NO_PROPOSAL_AFTER_SEAL), MOVES, P5_FENCING),
               new Mutant(FIRST_HEARTBEAT_AT_ANY_CLOCK_ORIGIN, WITNESS_FAILOVER, P4_FAILOVER),
+              new Mutant(WITNESS_KEPT_BESIDE_SLOW_REPLICA, MISSING_CONFIRMATIONS, LIVENESS),
+              new Mutant(
+                  WITNESS_REPLACED_BESIDE_PROMPT_MAJORITY, MISSING_CONFIRMATIONS, P4_FAILOVER),
               new Mutant(FENCE_BEFORE_OPEN, EPOCH_CHANGES, P5_FENCING),
               new Mutant(FENCE_BEFORE_HANDOFF, MOVES, P5_FENCING),
               new Mutant(FENCE_MAJORITY, EPOCH_CHANGES, P5_FENCING),

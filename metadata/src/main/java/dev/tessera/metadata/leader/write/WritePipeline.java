@@ -68,6 +68,7 @@ public final class WritePipeline {
   private final EpochRecord record;
   private final WriteQueue queue;
   private final Listener listener;
+  private final ConfirmationMonitor confirmations;
 
   private final WriteFence fence;
   private long lastVersion;
@@ -85,6 +86,7 @@ public final class WritePipeline {
     this.record = record;
     this.queue = queue;
     this.listener = listener;
+    this.confirmations = new ConfirmationMonitor(term, record);
 
     this.lastVersion = Versions.getOpenVersion(record.epoch());
     this.fence = fence;
@@ -226,7 +228,7 @@ public final class WritePipeline {
     Futures.onComplete(
         term.call(record.witness().node().address(), WitnessRpc.ADVANCE, request),
         response -> {
-          if (stopped || !response.confirming()) {
+          if (stopped || (!response.confirming() && confirmations.recordReport())) {
             abandon.accept("the witness gets no confirmations");
             return;
           }
