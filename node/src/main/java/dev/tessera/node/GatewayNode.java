@@ -104,7 +104,7 @@ public final class GatewayNode extends NodeCommand {
       names = "--pool-size",
       paramLabel = "N",
       description =
-          "Gateways that share their caches and storage connections; 0 for none. Default: 16 in a cluster with 64 gateways or more, and otherwise 0.")
+          "Gateways that share their caches and storage connections; 0 for none. Default: 16 with at least 64 gateways and 3 for each metadata node, and otherwise 0.")
   @Nullable Integer poolSize;
 
   @Mixin CapacityOptions capacity = new CapacityOptions();

@@ -1,19 +1,22 @@
 package dev.tessera.gateway.pool;
 
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.rpc.NodeRef;
 import java.util.function.Supplier;
 
 /** Follows the cluster map with the pool of one gateway. Thread-safe. */
 public final class PoolMembership {
-  /** Selects the pool size by the number of gateways. */
+  /** Selects the pool size by the numbers of gateways and metadata nodes. */
   public static final int AUTOMATIC_SIZE = -1;
 
-  // Pools of 16 raised the peak of 96 gateways, and smaller ones lowered that of 32
-  // (journal/cache-pools.md). The gap between the two counts keeps one gateway's arrival or
-  // departure from switching them repeatedly.
+  // Pools move work from the metadata nodes to the gateways. They raised the peak with 4 gateways
+  // for each metadata node, and lowered it with 2.2 and 1.3 (journal/cache-pools.md).
   private static final int AUTOMATIC_POOL_SIZE = 16;
-  private static final int MIN_GATEWAY_COUNT_TO_FORM = 64;
-  private static final int MIN_GATEWAY_COUNT_TO_KEEP = 56;
+  private static final int MIN_GATEWAY_COUNT = 64;
+  private static final int MIN_GATEWAYS_PER_METADATA_NODE = 3;
+
+  /** Pools dissolve below this share of those counts, so that one node does not switch them. */
+  private static final double HYSTERESIS_FACTOR = 0.875;
 
   /** A forwarded task waits for three flushes, so more connections do not lengthen the delay. */
   private static final int MAX_COUNTED_PEER_COUNT = 16;
@@ -71,8 +74,15 @@ public final class PoolMembership {
     if (poolSize != AUTOMATIC_SIZE) {
       return poolSize;
     }
-    int minGatewayCount =
-        previous.getMemberCount() > 0 ? MIN_GATEWAY_COUNT_TO_KEEP : MIN_GATEWAY_COUNT_TO_FORM;
+    long metadataNodeCount =
+        map.groups().stream()
+            .flatMap(group -> group.replicas().stream())
+            .map(NodeRef::id)
+            .distinct()
+            .count();
+    double minGatewayCount =
+        Math.max(MIN_GATEWAY_COUNT, MIN_GATEWAYS_PER_METADATA_NODE * metadataNodeCount)
+            * (previous.getMemberCount() > 0 ? HYSTERESIS_FACTOR : 1);
     return PoolLayout.listGateways(map).size() >= minGatewayCount ? AUTOMATIC_POOL_SIZE : 0;
   }
 }
