@@ -42,8 +42,8 @@ class SlowLeaderTest {
 
     coordinator.setLostCpuPercent(preferred.getSelf(), FAST_PERCENT);
     runThroughFailedTransfers(30_000, 45_000);
-    assertThat(cluster.getGroups())
-        .anyMatch(any -> any.getLeader().getSelf().equals(preferred.getSelf()));
+    assertThat(group.getLeader().getSelf()).isEqualTo(preferred.getSelf());
+    assertThat(cluster.getGroups()).map(each -> each.getLeader().getSelf()).doesNotHaveDuplicates();
   }
 
   @ParameterizedTest
