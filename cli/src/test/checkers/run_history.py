@@ -5,12 +5,16 @@
   history_check.py out            # checks a record again; --verbose shows each violation's history
   history_check.py out --plant    # plants violations, and fails if the checker misses a kind
 
---faults        selects from FAULTS and DISK_FAULTS, clock_skew (needs faketime) and decommission (needs --storage 4)
+--faults        selects from FAULTS and DISK_FAULTS, witness_and_gateway, clock_skew (needs faketime) and decommission (needs --storage 4)
+                KIND:ROLE selects the role of the fault's node, as in pause_30:witness
+--in-order      injects each of --faults once, in that order, and ignores --duration except for the flood
 --disk-size 4g  puts each storage node on an ext4 image, which DISK_FAULTS need
 --move-ranges   has `tessera chaos` move a range of each named bucket every 300 ms
 --grow          adds three storage nodes and a witness during the run
 --flood 500     runs `tessera bench` with that many connections, which makes the gateways batch and use their pools
 --notifications also records the buckets' events at two webhooks, and checks them against the writes
+--features      adds tenants, encryption with rotations of the master key, quotas, change listings and bucket policies
+--bursts        with --features, also floods one prefix at a time with writes, so that the gateway sheds some
 --control       injects no fault
 
 Orphan rounds run without a pause. Needs root, haproxy, nginx, nft and cc, and enters new network and mount namespaces.
@@ -18,7 +22,7 @@ The seed fixes the choice of faults and of each client's requests, not their tim
 Exit status: 0 clean, 1 violation, 2 harness failure.
 """
 import argparse, asyncio, collections, concurrent.futures, glob, json, multiprocessing, os, random, re, resource, signal, subprocess, threading, time
-import harness, history_check, history_events, history_load
+import harness, history_check, history_events, history_features, history_load
 
 FAULTS = dict(kill=4, terminate=2, pause=4, pause_30=1, cut=3, cut_outbound=2, cut_inbound=2, cut_pair=4,
               cut_role=3, reset=2, loss=1, flap=2, stutter=2, slow_sync=1, wipe=1.5, old_disk=0.7,
@@ -147,7 +151,8 @@ class FaultDriver:
 
     def inject_fault(self, kind):
         """Holds the fault, and returns the affected nodes and a description."""
-        cluster, nodes, detail = self.cluster, [self.select_node()], ""
+        kind, _, role = kind.partition(":")
+        cluster, nodes, detail = self.cluster, [self.select_node(role)], ""
         duration = self.random.choice(self.durations)
         modes = ["kill", "pause", "cut"]
         if kind in modes:
@@ -155,6 +160,9 @@ class FaultDriver:
         elif kind == "pause_30":
             nodes[0].pause()
             duration = 30
+        elif kind == "witness_and_gateway":
+            nodes = [self.select_node("witness"), self.select_node("gateway")]
+            detail = self.fail_nodes(nodes, self.random.choice(["pause", "cut"]))
         elif kind == "terminate":
             nodes[0].kill(signal.SIGTERM)
         elif kind in ("cut_outbound", "cut_inbound"):
@@ -293,14 +301,14 @@ class FaultDriver:
             event["unhealthy"] = self.cluster.run_command("status").stdout + self.cluster.run_command("cluster", "status").stdout
 
 
-def start_range_movers(cluster, directory, buckets):
+def start_range_movers(cluster, directory, buckets, has_tenants):
     """Runs `tessera chaos` without faults and nearly without load, for its --move-ranges alone."""
     paths = [os.path.join(directory, f"mover-{bucket}.txt") for bucket in buckets]
     for bucket, path in zip(buckets, paths):
         cluster.auxiliary_processes.append(subprocess.Popen(
             [harness.LAUNCHER, "chaos", "--data-dir", cluster.data_directory, "--bucket", bucket, "--output",
              os.path.join(cluster.directory, bucket), *"--prefix d --faults none --fault-duration 24h --move-ranges --rate 1 "
-             "--threads 1 --mix head=1 --objects 40 --objects-per-prefix 1 --warm-up 1s --no-history".split()],
+             "--threads 1 --mix head=1 --objects 40 --objects-per-prefix 1 --warm-up 1s --no-history".split(), *["--tenants"] * has_tenants],
             stdout=open(path, "w"), stderr=subprocess.STDOUT,
             env=dict(cluster.environment, TESSERA_JAVA_OPTS="-Xms128m -Xmx400m -XX:MaxNewSize=64m -XX:TieredStopAtLevel=1")))
     harness.wait_until(lambda: all("==" in open(path).read() for path in paths), 90, "range movers")
@@ -333,6 +341,9 @@ def run_history():
     parser.add_argument("--flood", type=int, metavar="CONNECTIONS")
     parser.add_argument("--grow", action="store_true")
     parser.add_argument("--notifications", action="store_true")
+    parser.add_argument("--features", action="store_true")
+    parser.add_argument("--bursts", action="store_true")
+    parser.add_argument("--in-order", action="store_true")
     parser.add_argument("--control", action="store_true")
     options = parser.parse_args()
     harness.enter_namespaces()
@@ -340,32 +351,40 @@ def run_history():
     weights = dict(FAULTS, **DISK_FAULTS, old_disk=0) if options.disk_size else FAULTS
     kinds = ["none"] if options.control else options.faults.split(",") if options.faults else list(weights)
     with harness.Cluster("--storage", options.storage, "--node-flag=storage:--orphan-interval=1s", *options.cluster_flag,
-                         preload=True, disk_size=options.disk_size) as cluster, \
+                         *history_features.NODE_FLAGS * options.features, preload=True, disk_size=options.disk_size) as cluster, \
             open(os.path.join(options.output, "faults.json"), "w", buffering=1) as events:
         cluster.log_directory = options.output
         gateways = [(node.name, node.s3_port) for node in cluster.get_nodes("gateway")]
         cluster.start_haproxy(8080, cluster.get_nodes("gateway"))
         cluster.start_nginx(8081, cluster.get_nodes("gateway"))
         asyncio.run(history_load.create_buckets(cluster.credentials, gateways[0][1]))
+        if options.features:
+            asyncio.run(history_features.enable_features(cluster.credentials, gateways[0][1]))
         if options.notifications:
             history_events.enable_notifications(cluster, options.output)
         if options.move_ranges:
-            start_range_movers(cluster, options.output, options.move_ranges.split(","))
+            start_range_movers(cluster, options.output, options.move_ranges.split(","), options.features)
         stop = multiprocessing.Event()
         processes = [multiprocessing.Process(target=history_load.run_load_process, daemon=True, args=(
             index, cluster.credentials, gateways, [("haproxy", 8080), ("nginx", 8081)],
             os.path.join(options.output, f"load-{index}.jsonl"), stop, options.seed, 40, options.rate / 2))
             for index in range(2)]
+        if options.features:
+            processes.append(multiprocessing.Process(target=history_features.run_feature_process, daemon=True, args=(
+                cluster.credentials, gateways, os.path.join(options.output, "load-features.jsonl"), stop, options.seed, options.bursts)))
         for process in processes:
             process.start()
+        rotator = history_features.KeyRotator(cluster, stop)
+        if options.features:
+            rotator.start()
         flood = options.flood and start_flood(cluster, options.output, options.flood, options.duration)
         sampler = PathSampler(cluster)
         sampler.start()
         driver = FaultDriver(cluster, options.seed, options.roles.split(","), list(map(float, options.fault_durations.split(","))))
         start, move_counts = time.monotonic(), {}
         time.sleep(8)
-        while time.monotonic() < start + options.duration:
-            kind = driver.random.choices(kinds, [weights.get(kind, 1) for kind in kinds])[0]
+        while kinds if options.in_order else time.monotonic() < start + options.duration:
+            kind = kinds.pop(0) if options.in_order else driver.random.choices(kinds, [weights.get(kind, 1) for kind in kinds])[0]
             if options.grow and time.monotonic() > start + options.duration / 6:
                 kind, options.grow = "grow", False
             event = dict(kind=kind, start=time.monotonic(), wall_start=time.time())
@@ -388,7 +407,12 @@ def run_history():
         flood_status = flood.wait(300) if flood else 0
         if flood_status not in (0, 1):
             raise RuntimeError(f"bench exited with {flood_status}")
+        if options.move_ranges and not sum(move_counts.values()):
+            raise RuntimeError("--move-ranges has moved no range")
         sampler.print_counts()
+        if options.features:
+            rotator.join()
+            print("MASTER KEY", dict(rotator.counts))
         written_keys = {(record["bucket"], record["key"])
                         for path in glob.glob(os.path.join(options.output, "load-*.jsonl"))
                         for record in (json.loads(line) for line in open(path) if line.startswith('{"op": "put"'))}
@@ -400,6 +424,8 @@ def run_history():
         driver.wait_for_health({})
         failure_count = asyncio.run(history_load.read_everything(
             cluster.credentials, gateways, os.path.join(options.output, "final.jsonl"), written_keys, retained_versions))
+        if options.features:
+            asyncio.run(history_features.check_final_usage(cluster.credentials, gateways, os.path.join(options.output, "usage.jsonl")))
         if options.notifications:
             history_events.wait_for_delivery(cluster)
     violation_count, summary = history_check.check_directory(options.output)
