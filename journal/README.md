@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one decision or bug: the problem, the options with their measurements, and what failed. An entry describes the code of its time; [the manual](../README.md#documentation) describes the current one.
+Each entry records one decision or bug: the problem, the options with their measurements, and what failed. An entry describes the code of its time; [the manual](../docs/README.md) describes the current one.
 
 ## Where the time goes
 
@@ -13,6 +13,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 - [Where the time goes on one machine, at bea600f0](time-on-one-machine.md)
 - [Where the time goes with blobs on their cell, and with cache pools](time-with-cache-pools.md)
 - [Figures of earlier builds](earlier-figures.md)
+- [Outages of earlier builds](earlier-outages.md)
 - [The baseline](baseline.md)
 - [The duration of CI](ci-time.md)
 - [Gateway CPU and the read tail: the second pass](gateway-cpu.md)

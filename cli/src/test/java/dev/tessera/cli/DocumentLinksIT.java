@@ -32,7 +32,7 @@ class DocumentLinksIT {
   @ValueSource(strings = {"..", "target/tessera"})
   void hasNoDeadLinkInTheCheckoutOrTheRelease(Path root) throws IOException {
     List<String> deadLinks = new ArrayList<>();
-    for (String directory : List.of(".", "docs", "journal")) {
+    for (String directory : List.of(".", "docs", "docs/design", "journal")) {
       try (Stream<Path> files = Files.list(root.resolve(directory))) {
         for (Path document : files.filter(file -> file.toString().endsWith(".md")).toList()) {
           findDeadLinks(document).forEach(link -> deadLinks.add(document + " links to " + link));

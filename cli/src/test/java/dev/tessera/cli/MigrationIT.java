@@ -18,9 +18,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
-/**
- * Runs the commands of "Migrating from another store" in docs/operations.md between two buckets.
- */
+/** Runs the commands of docs/migration.md between two buckets. */
 class MigrationIT {
   private static final Pattern SHELL_BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
 
@@ -37,10 +35,10 @@ class MigrationIT {
     cluster = LocalCluster.start(directory.resolve("cluster"));
     client = cluster.createClient(0);
     client.createBucket(request -> request.bucket("source"));
-    String manual = Files.readString(Path.of("../docs/operations.md"));
+    String manual = Files.readString(Path.of("../docs/migration.md"));
     steps =
         SHELL_BLOCK
-            .matcher(manual.substring(manual.indexOf("## Migrating from another store")))
+            .matcher(manual)
             .results()
             .map(block -> block.group(1))
             .toList();
