@@ -36,12 +36,7 @@ class MigrationIT {
     client = cluster.createClient(0);
     client.createBucket(request -> request.bucket("source"));
     String manual = Files.readString(Path.of("../docs/migration.md"));
-    steps =
-        SHELL_BLOCK
-            .matcher(manual)
-            .results()
-            .map(block -> block.group(1))
-            .toList();
+    steps = SHELL_BLOCK.matcher(manual).results().map(block -> block.group(1)).toList();
   }
 
   @Test

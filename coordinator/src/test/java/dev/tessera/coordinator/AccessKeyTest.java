@@ -169,14 +169,15 @@ class AccessKeyTest {
 
   @Test
   @ExpectedFailure(
-      "Until a storage node answers a poll, the gateway cannot notice its frozen clock")
+      value = "Until a storage node answers a poll, the gateway cannot notice its frozen clock",
+      message = "the deleted key is authorized")
   void gatewayWhoseClockWasFrozenNeverAuthorizesAfterWaking() {
     cluster.nodes.get("gateway1").host().freezeFor(30_000);
     network.partition = (address, _) -> address.equals("gateway1");
     cluster.execute(new Command.DeleteAccessKey(key.id()));
     network.runFor(30_000);
 
-    assertThat(isAuthorized()).isFalse();
+    assertThat(isAuthorized()).as("the deleted key is authorized").isFalse();
   }
 
   @Test

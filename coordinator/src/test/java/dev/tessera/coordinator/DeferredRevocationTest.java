@@ -129,7 +129,9 @@ class DeferredRevocationTest {
 
   /** The gateway and the running storage nodes receive the same as in a coordinator outage. */
   @Test
-  @ExpectedFailure("No node that the gateway reaches can learn of the revocation")
+  @ExpectedFailure(
+      value = "No node that the gateway reaches can learn of the revocation",
+      message = "the gateway honors the deleted key")
   void gatewayThatIsCutOffWithItsStorageNodesStopsHonoringTheKey() {
     network.partition =
         (first, second) ->
@@ -143,7 +145,9 @@ class DeferredRevocationTest {
   private void assertDeletedKeyIsRejected() {
     for (int step = 0; step < 300; step++) {
       network.runFor(100);
-      assertThat(gateway.isKeySetCurrent() && gateway.getAccessKey(deleted.id()) != null).isFalse();
+      assertThat(gateway.isKeySetCurrent() && gateway.getAccessKey(deleted.id()) != null)
+          .as("the gateway honors the deleted key")
+          .isFalse();
     }
   }
 

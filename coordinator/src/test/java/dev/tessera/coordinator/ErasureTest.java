@@ -123,7 +123,9 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedFailure("KI-132: the unknown time of one part hides the time of an old disk")
+  @ExpectedFailure(
+      value = "KI-132: the unknown time of one part hides the time of an old disk",
+      message = "the reported erasure time")
   void fallsForAnOldDiskBesideANewReplica() {
     setClocks(140);
     reportDay(112);
@@ -134,7 +136,9 @@ class ErasureTest {
         new ErasureReport(103 * DAY_MILLIS, 103 * DAY_MILLIS, "old")
             .merge(ErasureReport.ofMetadata(0, "new")));
 
-    assertThat(getErasure().erasedBeforeMillis()).isEqualTo(103 * DAY_MILLIS);
+    assertThat(getErasure().erasedBeforeMillis())
+        .as("the reported erasure time")
+        .isEqualTo(103 * DAY_MILLIS);
   }
 
   @Test

@@ -144,7 +144,9 @@ class SecondGroupTest {
   }
 
   @Test
-  @ExpectedFailure("A forced resume is not bound to the version that its dry run showed")
+  @ExpectedFailure(
+      value = "A forced resume is not bound to the version that its dry run showed",
+      message = "the resume is refused")
   void electionBeforeForcedResumeDoesNotSelectAnOlderCopy() {
     cluster.killNode("storage3");
     network.await(createBucket(cluster.admin, "after"));
@@ -248,7 +250,9 @@ class SecondGroupTest {
   }
 
   @Test
-  @ExpectedFailure("Coordinators that a forced resume has replaced still renew key leases")
+  @ExpectedFailure(
+      value = "Coordinators that a forced resume has replaced still renew key leases",
+      message = "the gateway honors the deleted key")
   void gatewayThatWasCutOffWithReplacedCoordinatorsDropsADeletedKey() {
     AccessKey key = AccessKeys.generateKey("deleted", List.of());
     cluster.execute(new Command.CreateAccessKey(key));
@@ -257,11 +261,15 @@ class SecondGroupTest {
     network.runFor(20_000);
 
     CoordinatorClient gateway = cluster.getClient("gateway1");
-    assertThat(gateway.isKeySetCurrent() && gateway.getAccessKey(key.id()) != null).isFalse();
+    assertThat(gateway.isKeySetCurrent() && gateway.getAccessKey(key.id()) != null)
+        .as("the gateway honors the deleted key")
+        .isFalse();
   }
 
   @Test
-  @ExpectedFailure("A copy of the state shows the registered coordinators, not the voters")
+  @ExpectedFailure(
+      value = "A copy of the state shows the registered coordinators, not the voters",
+      message = "Expecting code to raise a throwable")
   void coordinatorsThatAreWipedBeforeTheyVoteAcknowledgeNoChange() {
     // coordinator5 and coordinator6 register, but cannot open a replica, so they are no voters.
     firstGroup.fullAddresses.addAll(NEW_ADDRESSES.subList(1, 3));

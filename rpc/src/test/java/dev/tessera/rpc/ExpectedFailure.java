@@ -8,8 +8,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks a test that asserts the correct behavior for an open bug of docs/known-issues.md. The test
- * runs, and is reported as skipped if it throws an {@link AssertionError}. It fails the build if it
- * passes or throws anything else.
+ * runs, and is reported as skipped if it throws an {@link AssertionError} with {@link #message}. It
+ * fails the build if it passes or throws anything else.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -17,4 +17,10 @@ import org.junit.jupiter.api.extension.ExtendWith;
 public @interface ExpectedFailure {
   /** A description of the bug. */
   String value();
+
+  /**
+   * A part of the message of the assertion that the bug violates, usually its {@code as}
+   * description. It keeps a failure of the test's set-up from counting as the bug.
+   */
+  String message();
 }

@@ -14,7 +14,8 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
       ReflectiveInvocationContext<Method> method,
       ExtensionContext context)
       throws Throwable {
-    requireFailure(invocation, method.getExecutable().getAnnotation(ExpectedFailure.class).value());
+    ExpectedFailure expected = method.getExecutable().getAnnotation(ExpectedFailure.class);
+    requireFailure(invocation, expected.value(), expected.message());
   }
 
   @Override
@@ -26,10 +27,15 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
     interceptTestMethod(invocation, method, context);
   }
 
-  static void requireFailure(Invocation<Void> invocation, String description) throws Throwable {
+  static void requireFailure(
+      Invocation<Void> invocation, String description, String expectedMessage) throws Throwable {
     try {
       invocation.proceed();
     } catch (AssertionError failure) {
+      if (!String.valueOf(failure.getMessage()).contains(expectedMessage)) {
+        throw new AssertionError(
+            "The test failed without expectedMessage=\"%s\"".formatted(expectedMessage), failure);
+      }
       throw new TestAbortedException("Expected failure: " + description, failure);
     }
     throw new AssertionError(

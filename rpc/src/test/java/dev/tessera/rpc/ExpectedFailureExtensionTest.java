@@ -11,14 +11,22 @@ import org.opentest4j.TestAbortedException;
 class ExpectedFailureExtensionTest {
   @Test
   void skipsATestWhoseAssertionFails() {
-    assertThatThrownBy(() -> requireFailure(() -> fail("wrong value"), "open bug"))
+    assertThatThrownBy(() -> requireFailure(() -> fail("a wrong value"), "open bug", "wrong value"))
         .isInstanceOf(TestAbortedException.class)
         .hasMessageContaining("open bug");
   }
 
   @Test
+  void failsATestInWhichAnotherAssertionFails() {
+    assertThatThrownBy(() -> requireFailure(() -> fail("no leader"), "open bug", "wrong value"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("wrong value")
+        .hasRootCauseMessage("no leader");
+  }
+
+  @Test
   void failsATestThatPasses() {
-    assertThatThrownBy(() -> requireFailure(() -> null, "open bug"))
+    assertThatThrownBy(() -> requireFailure(() -> null, "open bug", "wrong value"))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("The test passed");
   }
@@ -31,7 +39,8 @@ class ExpectedFailureExtensionTest {
                 () -> {
                   throw failure;
                 },
-                "open bug"))
+                "open bug",
+                "broken fixture"))
         .isSameAs(failure);
   }
 }

@@ -351,7 +351,8 @@ class DirectedFaultTest {
 
   @Test
   @ExpectedFailure(
-      "A deletion needs a log entry, and a disk without free blocks has no room for it")
+      value = "A deletion needs a log entry, and a disk without free blocks has no room for it",
+      message = "the deletion on exhausted disks")
   void deletesWhileTheDisksAreExhausted() {
     startCluster(0);
     ObjectKey key = KeySpace.KEYS.getFirst();
@@ -360,7 +361,7 @@ class DirectedFaultTest {
     CompletableFuture<?> deletion = deleteObject(key);
     simulator.runFor(TIMEOUT_MILLIS);
 
-    assertThat(deletion).isCompleted();
+    assertThat(deletion).as("the deletion on exhausted disks").isCompleted();
   }
 
   /** The range has 4 MB, and its copy catches up only because it pauses the writes. */
@@ -373,7 +374,9 @@ class DirectedFaultTest {
 
   /** The range has 16 MB. The source commits about 65 MB/s, and the destination 35 MB/s. */
   @Test
-  @ExpectedFailure("The queued pages and changes need longer than the writes may pause")
+  @ExpectedFailure(
+      value = "The queued pages and changes need longer than the writes may pause",
+      message = "the destination owns the range")
   void movesARangeWhoseRowsChangeTwiceAsFastAsItsCopy() {
     KeyRange range = startHotRange(/* prefixCount= */ 16);
 
@@ -381,7 +384,9 @@ class DirectedFaultTest {
     runUntil(() -> group.getState().moves().outgoing() != null);
     runUntil(() -> group.getState().moves().outgoing() == null);
 
-    assertThat(getOtherGroup().getRecord().ownsRange(range)).isTrue();
+    assertThat(getOtherGroup().getRecord().ownsRange(range))
+        .as("the destination owns the range")
+        .isTrue();
   }
 
   private SimulatedGroup getOtherGroup() {
@@ -434,7 +439,9 @@ class DirectedFaultTest {
 
   /** An append syncs twice, so these commits equal those of two disks with fsyncs of 450 ms. */
   @Test
-  @ExpectedFailure("The seal, the opening and the write each wait for a clock tick's commit too")
+  @ExpectedFailure(
+      value = "The seal, the opening and the write each wait for a clock tick's commit too",
+      message = "the deletion after 5 s")
   void recoversFromAWitnessFailureWithinFiveSecondsWhileEachCommitIsSlow() {
     startCluster(0);
     ObjectKey key = KeySpace.KEYS.getFirst();
@@ -446,7 +453,7 @@ class DirectedFaultTest {
     CompletableFuture<?> deletion = deleteObject(key);
     simulator.runFor(5_000);
 
-    assertThat(deletion).isCompleted();
+    assertThat(deletion).as("the deletion after 5 s").isCompleted();
   }
 
   /** Overwrites 1,000 keys under {@code prefix} in a closed loop while {@link #group} owns them. */

@@ -123,11 +123,13 @@ class DivergedLeaderTest {
   }
 
   @Test
-  @ExpectedFailure("A read is answered from the rows of one replica")
+  @ExpectedFailure(
+      value = "A read is answered from the rows of one replica",
+      message = "the row that the followers have")
   void readReturnsARowThatOnlyTheLeaderHasLost() {
     setRow(leader, null);
 
-    assertThat(readObject()).isPresent();
+    assertThat(readObject()).as("the row that the followers have").isPresent();
   }
 
   private Optional<ObjectRecord> readObject() {

@@ -43,6 +43,7 @@ class ErasureDuringMovesTest {
   private void assertAllGroupsHavePassedTheStart() {
     assertThat(cluster.getGroups())
         .map(group -> ErasureRow.readFrom(group.getStore()).cleanedBeforeMillis())
+        .as("the groups' erasure times")
         .allMatch(cleanedMillis -> cleanedMillis > startMillis);
   }
 
@@ -55,7 +56,9 @@ class ErasureDuringMovesTest {
   }
 
   @Test
-  @ExpectedFailure("KI-131: each import lowers a group's time again")
+  @ExpectedFailure(
+      value = "KI-131: each import lowers a group's time again",
+      message = "the groups' erasure times")
   void erasesWhileRangesKeepMoving() {
     moveRanges(DURATION_MILLIS);
 

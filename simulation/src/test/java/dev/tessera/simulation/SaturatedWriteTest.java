@@ -45,7 +45,9 @@ class SaturatedWriteTest {
 
   /** Few seeds exceed the limit, and any change of the random numbers selects other ones. */
   @Test
-  @ExpectedFailure("A slow gateway's write is overtaken repeatedly before a fast one waits for it")
+  @ExpectedFailure(
+      value = "A slow gateway's write is overtaken repeatedly before a fast one waits for it",
+      message = "the latency of writes")
   void finishesEveryWriteOfASlowGatewayBesideAFastOneWithinTheLimit() {
     for (int seed = 1; seed <= MAX_SEED; seed++) {
       simulator = new Simulator(seed, false);
@@ -58,7 +60,9 @@ class SaturatedWriteTest {
   }
 
   @Test
-  @ExpectedFailure("Too many writes wait to pass in the order of their arrival")
+  @ExpectedFailure(
+      value = "Too many writes wait to pass in the order of their arrival",
+      message = "the latency of writes")
   void finishesTheWritesOfManyClientsWithinTheLimit() {
     startClients(150, 150, /* clientsPerGateway= */ 30);
     simulator.runFor(20_000);
@@ -114,6 +118,7 @@ class SaturatedWriteTest {
     latenciesMillis.sort(null);
     assertThat(latenciesMillis).hasSizeGreaterThan(100);
     assertThat(latenciesMillis.get((latenciesMillis.size() - 1) * percentile / 100))
+        .as("the latency of writes")
         .isLessThanOrEqualTo(P4_LIMIT_MILLIS);
   }
 

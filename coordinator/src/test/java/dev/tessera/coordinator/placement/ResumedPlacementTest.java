@@ -100,7 +100,8 @@ class ResumedPlacementTest extends PlannerFixture {
 
   @Test
   @ExpectedFailure(
-      "An unverified disk waits for all initial voters, and only a leader replaces one")
+      value = "An unverified disk waits for all initial voters, and only a leader replaces one",
+      message = "the added groups have leaders")
   void newGroupOnAnUnverifiedDiskGetsALeaderAfterTheLossOfAnInitialVoter() {
     cluster.resumeWithMap(backup);
     cluster.storage.unverifiedNodeIds.add(4);
@@ -111,6 +112,7 @@ class ResumedPlacementTest extends PlannerFixture {
 
     ClusterView view = cluster.buildView();
     assertThat(listAddedGroupIds(cluster.getMap()))
+        .as("the added groups have leaders")
         .allMatch(groupId -> view.findLeaderReport(groupId) != null);
   }
 
@@ -181,14 +183,15 @@ class ResumedPlacementTest extends PlannerFixture {
 
   @Test
   @ExpectedFailure(
-      "Without a copy of the first resume's state, the reports equal those of one resume")
+      value = "Without a copy of the first resume's state, the reports equal those of one resume",
+      message = "the reopened groups")
   void reopensNoGroupThatAnEarlierResumeHasLostWithoutACopyOfItsState() {
     resumeTwice();
     cluster.storage.savedMapsByNodeId.clear();
     cluster.storage.lostHistoriesByNodeId.clear();
     runUntilRangeCountsAsLost();
 
-    assertThat(listAddedGroupIds(cluster.getMap())).isEmpty();
+    assertThat(listAddedGroupIds(cluster.getMap())).as("the reopened groups").isEmpty();
   }
 
   @Test

@@ -151,11 +151,15 @@ class BlockedSnapshotTest extends BlobClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("After a recovery, only a sender that has caught up since its start is scanned")
+  @ExpectedFailure(
+      value = "After a recovery, only a sender that has caught up since its start is scanned",
+      message = "the statuses of the deleted blobs")
   void deletesBlobsBesideARestartedSenderAfterARecovery() throws IOException {
     startBesideRestartedSenderAfterRecovery();
 
-    assertThat(client.listStatuses(fullNode, deleted.keySet())).containsExactly(ReadStatus.DELETED);
+    assertThat(client.listStatuses(fullNode, deleted.keySet()))
+        .as("the statuses of the deleted blobs")
+        .containsExactly(ReadStatus.DELETED);
   }
 
   private void startBesideRestartedSenderAfterRecovery() throws IOException {

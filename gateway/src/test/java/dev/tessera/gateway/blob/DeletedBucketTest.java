@@ -187,7 +187,9 @@ class DeletedBucketTest extends BlobClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("A corrupt record stays indexed, and counts as lost whatever its bucket")
+  @ExpectedFailure(
+      value = "A corrupt record stays indexed, and counts as lost whatever its bucket",
+      message = "still count as lost")
   void corruptLastCopyEndsItsReport() throws IOException {
     startCluster(3, BlobCluster.createSettings(100, BlobCluster.NEVER_MILLIS));
     group = new FakeGroup(cluster, client);

@@ -60,18 +60,22 @@ class FullNodeDeadlockTest extends BlobClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("Neither a missed deletion nor a blocked snapshot starts an index comparison")
+  @ExpectedFailure(
+      value = "Neither a missed deletion nor a blocked snapshot starts an index comparison",
+      message = "the live bytes of the full node")
   void deletesBlobsWithoutARestart() {
     secondGroup.blockSnapshotOn(fullNode);
     client.deleteBlobs(deleted, 1);
 
     waitForScans();
 
-    assertThat(fullNode.getLiveBytes()).isZero();
+    assertThat(fullNode.getLiveBytes()).as("the live bytes of the full node").isZero();
   }
 
   @Test
-  @ExpectedFailure("A scan needs a majority of the group whose snapshot is blocked on another node")
+  @ExpectedFailure(
+      value = "A scan needs a majority of the group whose snapshot is blocked on another node",
+      message = "the live bytes of the full nodes")
   void deletesBlobsIfTwoNodesHaveBlockedSnapshots() throws IOException {
     otherNode.stop();
     fullNode.stop();
@@ -85,7 +89,9 @@ class FullNodeDeadlockTest extends BlobClusterFixture {
     waitForScans();
 
     // One node suffices: its group then has the majority that the other node's scan needs.
-    assertThat(List.of(otherNode.getLiveBytes(), fullNode.getLiveBytes())).contains(0L);
+    assertThat(List.of(otherNode.getLiveBytes(), fullNode.getLiveBytes()))
+        .as("the live bytes of the full nodes")
+        .contains(0L);
   }
 
   private void waitForScans() {

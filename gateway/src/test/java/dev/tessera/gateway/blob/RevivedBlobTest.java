@@ -330,7 +330,9 @@ class RevivedBlobTest extends BlobClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("A receiver learns of an acceptance only from the cluster map")
+  @ExpectedFailure(
+      value = "A receiver learns of an acceptance only from the cluster map",
+      message = "Expecting code to raise a throwable")
   void rejectsDeletionsFromBeforeAnAcceptanceThatTheMapLacks() throws IOException {
     List<BlobRef> blobs = List.copyOf(startWithBlobsOnFirstNode().keySet());
     group.openAcceptanceEpoch();

@@ -221,14 +221,18 @@ class RestartedLeaderTest {
   }
 
   @Test
-  @ExpectedFailure("Only the lost log shows that the clocks were set back")
+  @ExpectedFailure(
+      value = "Only the lost log shows that the clocks were set back",
+      message = "the lost dates")
   void recordsTheDateOfAWriteAfterClocksWereSetBackInTheLostLog() {
     advanceDateLimit(1_000_000, 1_100_000);
     long lostWriteSeconds = 900;
 
     restartGroup();
 
-    assertThat(getLostDates()).anyMatch(dates -> dates.containsSecond(lostWriteSeconds));
+    assertThat(getLostDates())
+        .as("the lost dates")
+        .anyMatch(dates -> dates.containsSecond(lostWriteSeconds));
   }
 
   @Test

@@ -216,7 +216,9 @@ class OutboxTest {
   }
 
   @Test
-  @ExpectedFailure("A batch does not know since which version its bucket has had rules")
+  @ExpectedFailure(
+      value = "A batch does not know since which version its bucket has had rules",
+      message = "the status of the overwritten PUT")
   void refusesAPutThatWasOverwrittenBeforeItsBucketHadRules() {
     group.changeSettings(settings -> settings.withNotifications(null));
     long laterVersion = group.getState().version() + 1;
@@ -224,6 +226,7 @@ class OutboxTest {
     group.enableEvents("all");
 
     assertThat(writeOverwritten(createPut("a", "overwritten"), laterVersion))
+        .as("the status of the overwritten PUT")
         .isEqualTo(MutationStatus.OVERTAKEN);
   }
 

@@ -41,13 +41,17 @@ class AcceptedGenerationsTest {
 
   /** The generations equal those of a copy that was taken before a later acceptance. */
   @Test
-  @ExpectedFailure("Only the clock orders two acceptances if no running node knows the first")
+  @ExpectedFailure(
+      value = "Only the clock orders two acceptances if no running node knows the first",
+      message = "the second acceptance counts as a rollback")
   void ordersASecondAcceptanceWhoseClockIsBehindTheFirst() {
     Observation seen = new Observation(1, computeNextGeneration(COPY, true, 0, NOW));
 
     Position second = computeNextGeneration(COPY, true, 0, NOW.minusSeconds(1));
 
-    assertThat(new Progress(2, second, second).isRolledBackFrom(seen)).isFalse();
+    assertThat(new Progress(2, second, second).isRolledBackFrom(seen))
+        .as("the second acceptance counts as a rollback")
+        .isFalse();
   }
 
   @Test

@@ -19,7 +19,9 @@ class CutOffLostNodesTest {
 
   /** The two receive the same messages as when the third replica has failed. */
   @Test
-  @ExpectedFailure("Two lost nodes that are only cut off cannot learn of the restart")
+  @ExpectedFailure(
+      value = "Two lost nodes that are only cut off cannot learn of the restart",
+      message = "the replicas that have stopped")
   void lostNodesAcknowledgeNothingAfterTheRestart() throws IOException {
     group = new TestGroup(directory);
     group.writeKeys(10, 16);

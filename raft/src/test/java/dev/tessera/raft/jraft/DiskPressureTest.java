@@ -117,7 +117,9 @@ class DiskPressureTest {
 
   /** Links to {@code /dev/full} stand for a disk that fills after a snapshot has started. */
   @Test
-  @ExpectedFailure("A replica stops if a write of its store fails")
+  @ExpectedFailure(
+      value = "A replica stops if a write of its store fails",
+      message = "the failure that has stopped the replica")
   void keepsRunningIfTheDiskFillsDuringAFlush() throws IOException {
     for (int number = 1; number < 100; number++) {
       Path table = follower.getReplicaDirectory().resolve("state/%06d.sst".formatted(number));

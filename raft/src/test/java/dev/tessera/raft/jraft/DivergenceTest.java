@@ -159,7 +159,9 @@ class DivergenceTest {
   }
 
   @Test
-  @ExpectedFailure("Only copies of the leader remain, so no replica has the correct row")
+  @ExpectedFailure(
+      value = "Only copies of the leader remain, so no replica has the correct row",
+      message = "the rows of the intact replica")
   void replicaThatLosesItsLogBesideACopyStillRevealsAWrongRow() throws IOException {
     TestNode intact = stopIntactReplicaBesideDivergedCopy();
 
@@ -226,7 +228,9 @@ class DivergenceTest {
   private void assertWrongRowIsNotAccepted(TestNode intact) {
     allowComparisons();
     waitUntil(() -> intact.countPasses() > 0);
-    assertThat(intact.state.listKeys()).doesNotContain(EXTRA_KEY);
+    assertThat(intact.state.listKeys())
+        .as("the rows of the intact replica")
+        .doesNotContain(EXTRA_KEY);
     waitUntil(intact.host::hasDivergedReplica);
   }
 

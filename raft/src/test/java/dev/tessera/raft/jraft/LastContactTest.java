@@ -395,7 +395,9 @@ class LastContactTest {
 
   /** The three running nodes have the same files as in the previous test. */
   @Test
-  @ExpectedFailure("A copy from the instant at which all its observers failed passes as current")
+  @ExpectedFailure(
+      value = "A copy from the instant at which all its observers failed passes as current",
+      message = "a leader without the acknowledged writes")
   void rejectsACopyFromTheInstantAtWhichItsObserversFailed() throws IOException {
     restartFromOneInstant(10);
     await()
@@ -406,7 +408,9 @@ class LastContactTest {
 
   /** Every node has the same files as after a stop at the time of the copies. */
   @Test
-  @ExpectedFailure("No node remembers the later writes after a rollback of all disks")
+  @ExpectedFailure(
+      value = "No node remembers the later writes after a rollback of all disks",
+      message = "a leader without the acknowledged writes")
   void rejectsARollbackOfTheWholeCluster() throws IOException {
     stopNodes();
     List<TestNode> nodes = List.of(coordinator, absent, restored, lagging);
@@ -440,7 +444,9 @@ class LastContactTest {
 
   /** The other two nodes receive the same messages as when the observer has failed. */
   @Test
-  @ExpectedFailure("A machine that was restored with its memory is not verified again")
+  @ExpectedFailure(
+      value = "A machine that was restored with its memory is not verified again",
+      message = "a commit by the restored machine's majority")
   void machineThatWasRestoredWithItsMemoryFormsNoMajorityBeforeAnObserverAnswers()
       throws IOException {
     List<TestNode> majority = List.of(restored, lagging);

@@ -27,7 +27,9 @@ class UnstoredGenerationTest {
 
   /** The injected exception's message is the path, which makes it that of a full disk. */
   @Test
-  @ExpectedFailure("A disk without space or inodes takes part while its generation stands still")
+  @ExpectedFailure(
+      value = "A disk without space or inodes takes part while its generation stands still",
+      message = "a commit without a new generation")
   void followerWithAFullDiskAcknowledgesNothing() throws Exception {
     assertNoAcknowledgement(directory.resolve("No space left on device"));
   }

@@ -50,11 +50,15 @@ class AgedCacheTest extends MockGroup {
   }
 
   @Test
-  @ExpectedFailure("An entry that was filled before the new table's floor is read again")
+  @ExpectedFailure(
+      value = "An entry that was filled before the new table's floor is read again",
+      message = "the extra storage reads")
   void keepsRenewedEntriesThatAreOlderThanTheNewTable() {
     floor = FILL_VERSION + 1;
 
-    assertThat(readAllKeys()).isLessThanOrEqualTo(MAX_EXTRA_READ_COUNT);
+    assertThat(readAllKeys())
+        .as("the extra storage reads")
+        .isLessThanOrEqualTo(MAX_EXTRA_READ_COUNT);
   }
 
   @Test

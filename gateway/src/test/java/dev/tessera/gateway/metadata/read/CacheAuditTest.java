@@ -94,11 +94,13 @@ class CacheAuditTest extends MockGroup {
   }
 
   @Test
-  @ExpectedFailure("A table that is wrong although its checksums match validates stale entries")
+  @ExpectedFailure(
+      value = "A table that is wrong although its checksums match validates stale entries",
+      message = "the result of the read")
   void servesNoStaleEntryForAWitnessThatHasLostAWrite() {
     cacheStaleEntry();
 
-    assertThat(readKey()).isInstanceOf(QueryResult.Absent.class);
+    assertThat(readKey()).as("the result of the read").isInstanceOf(QueryResult.Absent.class);
   }
 
   private void cacheStaleEntry() {
