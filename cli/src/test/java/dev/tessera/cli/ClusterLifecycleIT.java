@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,44 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** Starting and stopping whole clusters. */
 class ClusterLifecycleIT {
   @TempDir Path directory;
+
+  @Test
+  void advertisesHttpsWhileTheGatewayHasACertificate() throws Exception {
+    X509Bundle bundle =
+        new CertificateBuilder()
+            .subject("CN=gateway")
+            .addSanIpAddress("127.0.0.1")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    Path certificate = Files.writeString(directory.resolve("cert.pem"), bundle.getCertificatePEM());
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            directory.resolve("cluster"), "--groups=1", "--gateways=1", "--witnesses=1")) {
+      try (S3Client client = cluster.createClient(0)) {
+        client.createBucket(request -> request.bucket("photos"));
+      }
+      LocalCluster.stopNodes("TERM", List.of(cluster.getNode("gateway-1")));
+
+      assertThat(
+              cluster.startMissingNodes(
+                  "--node-flag=gateway:--tls-cert=" + certificate,
+                  "--node-flag=gateway:--tls-key="
+                      + Files.writeString(directory.resolve("key.pem"), bundle.getPrivateKeyPEM())))
+          .startsWith("Tessera is ready at https://");
+      assertThat(cluster.startMissingNodes()).startsWith("Tessera is ready at https://");
+      assertThat(
+              cluster
+                  .runCommand("bucket", "notifications", "photos", "--https-ca=" + certificate)
+                  .requireSuccess())
+          .contains("no notification rules");
+      assertThat(cluster.runCommand("bucket", "notifications", "photos").errors())
+          .contains("--https-ca");
+
+      LocalCluster.stopNodes("TERM", List.of(cluster.getNode("gateway-1")));
+      cluster.startMissingNodes();
+      assertThat(cluster.readEnvironment().get("AWS_ENDPOINT_URL")).startsWith("http://");
+    }
+  }
 
   @Test
   void runsForegroundClusterBesideDetachedOne() throws Exception {

@@ -113,13 +113,24 @@ public final class ClusterDirectory {
   /** Saves {@code layout} and the shell file that is derived from it. */
   void writeLayout(ClusterLayout layout) throws IOException {
     PrivateFiles.replaceFile(getLayoutFile(), Json.MAPPER.writeValueAsString(layout));
+    writeEnvironment(layout);
+  }
+
+  /** Returns the first gateway's URL, whose scheme depends on the flags of its running process. */
+  String formatEndpointUrl(ClusterLayout layout) {
+    Member gateway = layout.getMembers(NodeInfo.Role.GATEWAY).getFirst();
+    return (getProcess(gateway).hasFlag("--tls-cert") ? "https://" : "http://")
+        + gateway.formatS3Address();
+  }
+
+  void writeEnvironment(ClusterLayout layout) throws IOException {
     List<String> endpoints =
         layout.getMembers(NodeInfo.Role.GATEWAY).stream().map(Member::formatS3Address).toList();
     PrivateFiles.replaceFile(
         getEnvironmentFile(),
         """
         export ENDPOINTS=%s
-        export AWS_ENDPOINT_URL=http://%s
+        export AWS_ENDPOINT_URL=%s
         export AWS_REGION=%s
         export AWS_DEFAULT_REGION=%3$s
         export AWS_ACCESS_KEY_ID=%s
@@ -127,7 +138,7 @@ public final class ClusterDirectory {
         """
             .formatted(
                 String.join(",", endpoints),
-                endpoints.getFirst(),
+                formatEndpointUrl(layout),
                 REGION,
                 layout.adminKey().id(),
                 layout.adminKey().secret()));

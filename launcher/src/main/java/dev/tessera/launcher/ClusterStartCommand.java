@@ -180,7 +180,7 @@ public final class ClusterStartCommand implements Callable<Integer> {
 
   private void printInstructions(
       ClusterDirectory directory, ClusterLayout layout, PrintWriter output) {
-    String endpoint = "http://" + layout.getMembers(Role.GATEWAY).getFirst().formatS3Address();
+    String endpoint = directory.formatEndpointUrl(layout);
     output.println("Tessera is ready at " + endpoint);
     output.println();
     output.println(

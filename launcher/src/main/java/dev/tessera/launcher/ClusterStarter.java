@@ -56,6 +56,7 @@ final class ClusterStarter {
     for (Member member : stopped) {
       startNode(member);
     }
+    directory.writeEnvironment(layout);
     try (ClusterProbe probe = new ClusterProbe(layout, credentials)) {
       waitUntilReady(probe);
       if (!layout.keyInstalled()) {

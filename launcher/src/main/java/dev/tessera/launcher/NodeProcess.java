@@ -77,6 +77,14 @@ record NodeProcess(String name, Path directory) {
     return findHandle().isPresent();
   }
 
+  /** Returns whether the process is running, and has {@code name=VALUE} in its command line. */
+  boolean hasFlag(String name) {
+    return findHandle()
+        .flatMap(handle -> handle.info().commandLine())
+        .filter(commandLine -> commandLine.contains(" " + name + "="))
+        .isPresent();
+  }
+
   /** Returns the last whole lines of the log. */
   String readLogTail() throws IOException {
     try (FileChannel log = FileChannel.open(getLogFile())) {

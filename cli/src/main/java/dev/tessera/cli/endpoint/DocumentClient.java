@@ -65,6 +65,10 @@ public final class DocumentClient implements AutoCloseable {
     } else if (outcome.result().startsWith("501")) {
       throw new RequestFailedException(
           outcome.result(), "this needs upgraded nodes and 'tessera upgrade finalize'");
+    } else if (outcome.result().contains("SSLHandshakeException")) {
+      throw new RequestFailedException(
+          "The TLS handshake failed",
+          "the gateway's certificate must name its host, and be trusted by the system or by --https-ca");
     }
     throw new RequestFailedException(
         outcome.result(),
