@@ -22,8 +22,8 @@ import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** A webhook on the loopback address. */
-final class TestReceiver implements AutoCloseable {
-  enum Mode {
+public final class TestReceiver implements AutoCloseable {
+  public enum Mode {
     WORKING,
     /** It rejects some requests, and processes others without acknowledging them. */
     UNRELIABLE,
@@ -38,7 +38,7 @@ final class TestReceiver implements AutoCloseable {
   private final Random random = new Random(1);
   private final List<JsonNode> messages = new CopyOnWriteArrayList<>();
 
-  TestReceiver(Mode mode) throws IOException {
+  public TestReceiver(Mode mode) throws IOException {
     this.mode = mode;
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.setExecutor(threads);
@@ -46,12 +46,12 @@ final class TestReceiver implements AutoCloseable {
     server.start();
   }
 
-  String getUrl() {
+  public String getUrl() {
     return "http://127.0.0.1:" + server.getAddress().getPort() + "/";
   }
 
   /** Returns each key's distinct events in the order of their sequencers. */
-  Map<String, List<String>> describeEvents() {
+  public Map<String, List<String>> describeEvents() {
     Map<String, TreeSet<String>> eventsByKey = new TreeMap<>();
     for (JsonNode message : messages) {
       for (JsonNode record : message.get("Records")) {
@@ -74,7 +74,7 @@ final class TestReceiver implements AutoCloseable {
     return descriptions;
   }
 
-  long countReportedDrops() {
+  public long countReportedDrops() {
     return messages.stream()
         .filter(message -> message.has("Dropped"))
         .map(message -> message.get("Dropped"))

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tessera.command.Json;
 import dev.tessera.disk.FileSearch;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ObjectLockLegalHoldStatus;
-import tools.jackson.databind.JsonNode;
 
 /** Searches the disks of an upgraded cluster for what has been removed from it. */
 class ErasureIT {
@@ -82,14 +80,14 @@ class ErasureIT {
           .untilAsserted(() -> assertThat(findRemovedTexts(name)).isEmpty());
     }
     assertThat(findRemovedTexts(DOWN_NODE)).isNotEmpty();
-    assertThat(readErasedMillis()).isLessThan(startMillis);
+    assertThat(cluster.readErasedMillis()).isLessThan(startMillis);
     assertThat(cluster.readStatus()).contains("waiting for " + DOWN_NODE + " (down)");
 
     cluster.startNodes(STORAGE_OPTIONS);
     await()
         .atMost(TIMEOUT)
         .pollInterval(Duration.ofSeconds(1))
-        .until(() -> readErasedMillis() > endMillis);
+        .until(() -> cluster.readErasedMillis() > endMillis);
 
     assertThat(findRemovedTexts("")).isEmpty();
     assertThat(cluster.runCommand("task", "list", "--all"))
@@ -244,11 +242,5 @@ class ErasureIT {
                 .computeIfAbsent(removedTexts.get(text), _ -> new TreeSet<>())
                 .addAll(files));
     return filesByDescription;
-  }
-
-  private long readErasedMillis() {
-    String output = cluster.readStatus("--json");
-    JsonNode erasure = Json.MAPPER.readTree(output.isBlank() ? "{}" : output).path("erasure");
-    return erasure.path("erasedBeforeMillis").asLong(0);
   }
 }

@@ -45,6 +45,9 @@ final class PortableCluster implements AutoCloseable {
   private static final int RPC_PORT = 11_871;
   private static final int METRICS_PORT = 11_872;
   private static final int S3_PORT = 11_873;
+  private static final int UNUSED_PORT = 11_874;
+  private static final String DISK_SUFFIX = "-disk";
+  private static final String METADATA_SUFFIX = "-metadata";
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
 
   private final Path directory;
@@ -70,6 +73,27 @@ final class PortableCluster implements AutoCloseable {
   /** Returns the parent of the nodes' data directories, which also holds the access key. */
   Path getDataDirectory() {
     return directory.resolve("data");
+  }
+
+  /** Returns the file that the gateway uses if it exists. */
+  Path getMasterKeyFile() {
+    return getDataDirectory().resolve("test-only-master-keys");
+  }
+
+  /** Returns a URL in this cluster's subnet at which nothing listens. */
+  static String formatUnusedUrl() {
+    return "http://" + GATEWAY_NAME + ".test:" + UNUSED_PORT + "/";
+  }
+
+  /** Creates a directory that later starts of the node use as a further {@code data-dir}. */
+  void createDisk(String nodeName) throws IOException {
+    Files.createDirectory(getDataDirectory().resolve(nodeName + DISK_SUFFIX));
+  }
+
+  /** Creates a directory that later starts of the node use as its {@code metadata-dir}. */
+  void createMetadataDisk(String nodeName) throws IOException {
+    Files.createDirectory(getDataDirectory().resolve(nodeName));
+    Files.createDirectory(getDataDirectory().resolve(nodeName + METADATA_SUFFIX));
   }
 
   /** Starts the nodes that do not run, and waits until all are ready. */
@@ -113,8 +137,18 @@ final class PortableCluster implements AutoCloseable {
         .output();
   }
 
-  /** Runs a command that is an S3 client. */
-  void runClientCommand(String... arguments) {
+  /** Returns the time before which everything is erased, or 0 if {@code status} has none. */
+  long readErasedMillis() {
+    String output = readStatus("--json");
+    return Json.MAPPER.readTree(output.isBlank() ? "{}" : output).at("/erasure/erasedBeforeMillis").asLong(0);
+  }
+
+  String readLog(String name) throws IOException {
+    return Files.readString(getLogFile(name));
+  }
+
+  /** Runs a command that is an S3 client, and returns its output. */
+  String runClientCommand(String... arguments) {
     AccessKey key = Json.MAPPER.readValue(getKeyFile(), AccessKey.class);
     ProcessBuilder command = createCommand(List.of(arguments));
     command
@@ -127,10 +161,10 @@ final class PortableCluster implements AutoCloseable {
                 key.id(),
                 "AWS_SECRET_ACCESS_KEY",
                 key.secret()));
-    Launcher.runProcess(command).requireSuccess();
+    return Launcher.runProcess(command).requireSuccess();
   }
 
-  private String formatEndpoint() {
+  String formatEndpoint() {
     return "http://" + getIpAddress(GATEWAY_NAME) + ":" + S3_PORT;
   }
 
@@ -186,11 +220,25 @@ final class PortableCluster implements AutoCloseable {
           case "coordinator" ->
               Stream.concat(Stream.of(dataDirectory), coordinatorOptions.stream()).toList();
           case "storage" ->
-              Stream.concat(Stream.of(dataDirectory), Stream.of(storageOptions)).toList();
-          case "gateway" -> List.of("--s3-listen=" + getIpAddress(name) + ":" + S3_PORT);
+              Stream.of(
+                      Stream.of(dataDirectory, "--shared-file-system"),
+                      formatOptionIfExists("--data-dir", getDataDirectory().resolve(name + DISK_SUFFIX)),
+                      formatOptionIfExists("--metadata-dir", getDataDirectory().resolve(name + METADATA_SUFFIX)),
+                      Stream.of(storageOptions))
+                  .flatMap(options -> options)
+                  .toList();
+          case "gateway" ->
+              Stream.concat(
+                      Stream.of("--s3-listen=" + getIpAddress(name) + ":" + S3_PORT, "--trust-tls-proxy"),
+                      formatOptionIfExists("--master-keys", getMasterKeyFile()))
+                  .toList();
           default -> List.of();
         });
     return arguments;
+  }
+
+  private static Stream<String> formatOptionIfExists(String name, Path path) {
+    return Files.exists(path) ? Stream.of(name + "=" + path) : Stream.empty();
   }
 
   private ProcessBuilder createCommand(List<String> arguments) {
@@ -238,7 +286,7 @@ final class PortableCluster implements AutoCloseable {
   void assertNodesRun() throws IOException {
     for (String name : processes.keySet()) {
       assertThat(processes.get(name).isAlive())
-          .as("%s runs; its log:%n%s", name, Files.readString(getLogFile(name)))
+          .as("%s runs; its log:%n%s", name, readLog(name))
           .isTrue();
     }
   }

@@ -26,13 +26,18 @@ class SampleArchiveWriter {
   void writeArchive(@TempDir Path directory) throws IOException {
     PortableCluster cluster = new PortableCluster(directory);
     try (cluster) {
+      SampleClusterState state = new SampleClusterState(cluster);
+      state.createFiles();
+      state.runErasure();
       cluster.startNodes("--snapshot-interval=2s");
-      cluster.createAccessKey();
+      state.write();
       writeBucket(cluster, SampleBucket.RESTARTED_NAME);
       waitForNewSnapshots(cluster.getDataDirectory());
       cluster.terminateNodes();
       cluster.startNodes();
       writeBucket(cluster, SampleBucket.KILLED_NAME);
+      state.deleteWithoutOneNode();
+      state.rotateMasterKey();
     }
     String version = Launcher.runTessera("--version").requireSuccess().replaceFirst(".* ", "");
     Path archive =
@@ -73,11 +78,12 @@ class SampleArchiveWriter {
         });
   }
 
-  private static void writeBucket(PortableCluster cluster, String name) {
+  private static void writeBucket(PortableCluster cluster, String name) throws IOException {
     try (S3Client client = cluster.createClient()) {
       SampleBucket bucket = new SampleBucket(client, name);
       bucket.write();
       VersionedSampleBucket.createBeside(bucket).write();
+      TenantSampleBucket.createBeside(bucket, cluster).write();
     }
   }
 }

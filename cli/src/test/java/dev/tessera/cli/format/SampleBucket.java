@@ -72,10 +72,15 @@ record SampleBucket(S3Client client, String name) {
 
   /** Completes the upload that {@link #write} left open. */
   void completeOpenUpload() {
+    completeOnlyUpload(OPEN_UPLOAD_KEY);
+  }
+
+  /** Asserts that the bucket's only open upload is that of {@code key}, and completes it. */
+  void completeOnlyUpload(String key) {
     List<MultipartUpload> uploads =
         client.listMultipartUploads(request -> request.bucket(name)).uploads();
-    assertThat(uploads).extracting(MultipartUpload::key).containsExactly(OPEN_UPLOAD_KEY);
-    completeUpload(OPEN_UPLOAD_KEY, uploads.getFirst().uploadId());
+    assertThat(uploads).extracting(MultipartUpload::key).containsExactly(key);
+    completeUpload(key, uploads.getFirst().uploadId());
   }
 
   /** Asserts that the bucket holds what {@link #write} and {@link #completeOpenUpload} stored. */

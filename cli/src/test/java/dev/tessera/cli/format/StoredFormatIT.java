@@ -22,6 +22,8 @@ class StoredFormatIT {
   private static final List<String> WIRE_VERSION_2_ARCHIVES =
       List.of("0.1.0.tar.gz", "f76dcc0.tar.gz");
 
+  private static final List<String> WIRE_VERSION_3_ARCHIVES = List.of("0.2.0.tar.gz");
+
   static List<Path> listArchives() throws IOException {
     return DurableFiles.listDirectory(ARCHIVE_DIRECTORY);
   }
@@ -31,7 +33,11 @@ class StoredFormatIT {
   void readsAndExtendsArchivedData(Path archive, @TempDir Path directory) throws IOException {
     try (PortableCluster cluster = new PortableCluster(directory)) {
       cluster.extractArchive(archive);
-      if (WIRE_VERSION_2_ARCHIVES.contains(archive.getFileName().toString())) {
+      String archiveName = archive.getFileName().toString();
+      boolean hasVersion4 =
+          !WIRE_VERSION_2_ARCHIVES.contains(archiveName)
+              && !WIRE_VERSION_3_ARCHIVES.contains(archiveName);
+      if (WIRE_VERSION_2_ARCHIVES.contains(archiveName)) {
         Launcher.Result refusal = cluster.runStorageNode();
         assertThat(refusal.exitStatus()).isEqualTo(2);
         assertThat(refusal.toString()).contains("--stopped-upgrade");
@@ -46,8 +52,17 @@ class StoredFormatIT {
             List.of(
                 new SampleBucket(client, SampleBucket.RESTARTED_NAME),
                 new SampleBucket(client, SampleBucket.KILLED_NAME));
+        List<TenantSampleBucket> tenantBuckets =
+            buckets.stream().map(bucket -> TenantSampleBucket.createBeside(bucket, cluster)).toList();
         // This comes first, because a leader aborts week-old uploads a minute after its election.
         buckets.forEach(SampleBucket::completeOpenUpload);
+        if (hasVersion4) {
+          tenantBuckets.forEach(TenantSampleBucket::completeOpenUpload);
+          for (TenantSampleBucket bucket : tenantBuckets) {
+            bucket.assertContents();
+          }
+          new SampleClusterState(cluster).assertContents(tenantBuckets.size());
+        }
         buckets.forEach(SampleBucket::assertContents);
         if (!archive.endsWith("0.1.0.tar.gz")) {
           buckets.forEach(bucket -> VersionedSampleBucket.createBeside(bucket).assertContents());
