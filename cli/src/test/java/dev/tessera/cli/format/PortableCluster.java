@@ -140,7 +140,10 @@ final class PortableCluster implements AutoCloseable {
   /** Returns the time before which everything is erased, or 0 if {@code status} has none. */
   long readErasedMillis() {
     String output = readStatus("--json");
-    return Json.MAPPER.readTree(output.isBlank() ? "{}" : output).at("/erasure/erasedBeforeMillis").asLong(0);
+    return Json.MAPPER
+        .readTree(output.isBlank() ? "{}" : output)
+        .at("/erasure/erasedBeforeMillis")
+        .asLong(0);
   }
 
   String readLog(String name) throws IOException {
@@ -222,14 +225,17 @@ final class PortableCluster implements AutoCloseable {
           case "storage" ->
               Stream.of(
                       Stream.of(dataDirectory, "--shared-file-system"),
-                      formatOptionIfExists("--data-dir", getDataDirectory().resolve(name + DISK_SUFFIX)),
-                      formatOptionIfExists("--metadata-dir", getDataDirectory().resolve(name + METADATA_SUFFIX)),
+                      formatOptionIfExists(
+                          "--data-dir", getDataDirectory().resolve(name + DISK_SUFFIX)),
+                      formatOptionIfExists(
+                          "--metadata-dir", getDataDirectory().resolve(name + METADATA_SUFFIX)),
                       Stream.of(storageOptions))
                   .flatMap(options -> options)
                   .toList();
           case "gateway" ->
               Stream.concat(
-                      Stream.of("--s3-listen=" + getIpAddress(name) + ":" + S3_PORT, "--trust-tls-proxy"),
+                      Stream.of(
+                          "--s3-listen=" + getIpAddress(name) + ":" + S3_PORT, "--trust-tls-proxy"),
                       formatOptionIfExists("--master-keys", getMasterKeyFile()))
                   .toList();
           default -> List.of();

@@ -53,7 +53,9 @@ class StoredFormatIT {
                 new SampleBucket(client, SampleBucket.RESTARTED_NAME),
                 new SampleBucket(client, SampleBucket.KILLED_NAME));
         List<TenantSampleBucket> tenantBuckets =
-            buckets.stream().map(bucket -> TenantSampleBucket.createBeside(bucket, cluster)).toList();
+            buckets.stream()
+                .map(bucket -> TenantSampleBucket.createBeside(bucket, cluster))
+                .toList();
         // This comes first, because a leader aborts week-old uploads a minute after its election.
         buckets.forEach(SampleBucket::completeOpenUpload);
         if (hasVersion4) {

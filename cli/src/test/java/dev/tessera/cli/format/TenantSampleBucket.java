@@ -95,7 +95,12 @@ record TenantSampleBucket(S3Client client, String name, PortableCluster cluster)
 
   private void configureBucket() {
     cluster.runClientCommand(
-        "bucket", "tenants", name, "--depth=2", "--default-quota=" + DEFAULT_QUOTA_BYTES + "B", "--wait");
+        "bucket",
+        "tenants",
+        name,
+        "--depth=2",
+        "--default-quota=" + DEFAULT_QUOTA_BYTES + "B",
+        "--wait");
     cluster.runClientCommand("bucket", "quota", name, ALICE, ALICE_QUOTA_BYTES + "B");
     client.putBucketEncryption(request ->
         request
@@ -174,7 +179,11 @@ record TenantSampleBucket(S3Client client, String name, PortableCluster cluster)
                 usage.get("uploadBytes").asInt(),
                 usage.get("quotaBytes").asInt()))
         .containsExactly(
-            List.of(3, sumLengths(PLAINTEXT_KEY, TWO_SEGMENT_KEY, OPEN_UPLOAD_KEY), 0, ALICE_QUOTA_BYTES),
+            List.of(
+                3,
+                sumLengths(PLAINTEXT_KEY, TWO_SEGMENT_KEY, OPEN_UPLOAD_KEY),
+                0,
+                ALICE_QUOTA_BYTES),
             List.of(2, sumLengths(CUSTOMER_OBJECT_KEY, PUBLIC_KEY), 0, DEFAULT_QUOTA_BYTES));
     assertThat(readJsonLines("changes", ALICE, "--token=" + Files.readString(getTokenFile())))
         .filteredOn(line -> line.has("key"))
@@ -203,8 +212,9 @@ record TenantSampleBucket(S3Client client, String name, PortableCluster cluster)
 
   private String formatPolicy() {
     return """
-        {"Version": "2012-10-17", "Statement": [{"Effect": "Allow", "Principal": "*",
-         "Action": "s3:GetObject", "Resource": "arn:aws:s3:::%s/%sshared/*"}]}"""
+    {"Version": "2012-10-17", "Statement": [{"Effect": "Allow", "Principal": "*",
+     "Action": "s3:GetObject", "Resource": "arn:aws:s3:::%s/%sshared/*"}]}\
+    """
         .formatted(name, BOB);
   }
 
