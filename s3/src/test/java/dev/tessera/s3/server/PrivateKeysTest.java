@@ -21,7 +21,7 @@ class PrivateKeysTest {
 
   @BeforeEach
   void requireOpenssl() throws Exception {
-    assumeTrue(runOpenssl("version") == 0);
+    assumeTrue(Boolean.getBoolean("requirePrograms") || runOpenssl("version") == 0);
   }
 
   @ParameterizedTest
