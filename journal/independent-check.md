@@ -130,7 +130,7 @@ It read the product diff and the test diff, reviewed the first model's scripts, 
 | No client had received a `SlowDown` | A phase provokes it. |
 
 The checker reported 27 of 27 kinds of planted violation and accepted their legal counterparts, reported 5 of 5 planted framing errors,
-and reported 27 of 27 stale reads planted in this round's history.
+and reported 27 of 27 stale reads planted in the history of this check.
 
 ### Method
 

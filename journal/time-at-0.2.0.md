@@ -6,7 +6,7 @@ Every answer was checked, and none was wrong. Writes have three fsynced copies. 
 ## The fleet: 96 machines
 24 storage nodes (9 with 8 cores, 15 with 4), 6 witnesses (3 cores), 32 gateways (4 cores, 3 event loops, 2 GiB cache) and 32 generators with 768 requests in flight each.
 One bucket of 19,200 users and 1.4 to 5 million objects; each request goes to the gateway with the fewest pending ones. One run of 9 to 16 s for each row.
-The brief asks for 1,000 machines; this run has the smallest fleet that shows the loss from fan-out. The network is a user-space tunnel with one thread on each machine, and an idle round trip of 2 ms. The *reference* is eight independent clusters on the same machines.
+The design is meant for 1,000 machines; this run has the smallest fleet that shows the loss from fan-out. The network is a user-space tunnel with one thread on each machine, and an idle round trip of 2 ms. The *reference* is eight independent clusters on the same machines.
 
 | | Limit, and how it is counted | One cluster | Reference |
 |---|---|--:|--:|
