@@ -69,6 +69,17 @@ class StatusTest {
   }
 
   @Test
+  void omitsGroupWithoutLeaderOnlyAfterTheTimeOfAHandover() {
+    cluster.storage.leaderlessGroupIds.add(cluster.getStatus().groups().getFirst().groupId());
+    cluster.network.waitUntil(3_000, () -> cluster.getStatus().degradedGroupCount() == 1);
+    assertThat(cluster.getStatus().groups()).hasSize(3);
+    assertThat(cluster.getStatus().stalledGroupIds()).isEmpty();
+
+    cluster.network.runFor(2_500);
+    assertThat(cluster.getStatus().groups()).hasSize(2);
+  }
+
+  @Test
   void countsOnlyReplicasThatConfirm() {
     cluster.storage.laggingNodeIds.add(cluster.nodes.get("storage2").ref().id());
     cluster.network.runFor(3_000);

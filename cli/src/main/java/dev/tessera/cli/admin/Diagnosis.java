@@ -6,8 +6,11 @@ import dev.tessera.protocol.cluster.ClusterStatus.NodeStatus;
 import dev.tessera.protocol.cluster.NodeHealth;
 import dev.tessera.protocol.cluster.NodeInfo.Role;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,6 +28,7 @@ public record Diagnosis(Health health, List<String> advice) {
 
   private static final double MIN_FREE_FRACTION = 0.1;
   private static final int MIN_COORDINATOR_COUNT = 3;
+  private static final int MAX_LINES_PER_KIND = 5;
 
   public static Diagnosis of(ClusterStatus status) {
     List<String> outages = findOutages(status);
@@ -100,24 +104,31 @@ public record Diagnosis(Health health, List<String> advice) {
   private static List<String> findDegradations(ClusterStatus status) {
     List<String> advice = new ArrayList<>(ImpairmentAdvice.describeNodes(status.impairedNodes()));
     advice.addAll(DiskAdvice.describeFaults(status));
-    for (NodeStatus node : status.nodes()) {
-      Role role = node.info().role();
-      boolean holdsReplicas =
-          (role == Role.STORAGE || role == Role.COORDINATOR)
-              && node.groupCount() + node.volumeCount() > 0;
-      if (node.health() == NodeHealth.LIVE && node.corruptBlobCount() > 0) {
-        advice.add(
-            "%s has %d corrupt or missing blobs or unverified segments. It copies such blobs from other replicas. Check its disk."
-                .formatted(node.info().name(), node.corruptBlobCount()));
-      }
-      if (holdsReplicas && node.health() != NodeHealth.LIVE) {
-        advice.add(
-            node.info().name()
-                + (node.health().isGone()
-                    ? " is gone. Its replicas move to other nodes of its role; add one if there is no spare."
-                    : " is down. Start it again, or add a replacement and run 'tessera node decommission'."));
-      }
-    }
+    advice.addAll(
+        describeEach(
+            status.nodes(),
+            node -> node.health() == NodeHealth.LIVE && node.corruptBlobCount() > 0,
+            node ->
+                "%s has %d corrupt or missing blobs or unverified segments. It copies such blobs from other replicas. Check its disk."
+                    .formatted(node.info().name(), node.corruptBlobCount()),
+            "%d more nodes have such blobs or segments."));
+    advice.addAll(
+        describeEach(
+            status.nodes(),
+            node -> holdsReplicas(node) && node.health().isGone(),
+            node ->
+                node.info().name()
+                    + " is gone. Its replicas move to other nodes of its role; add one if there is no spare.",
+            "%d more nodes are gone."));
+    advice.addAll(
+        describeEach(
+            status.nodes(),
+            node ->
+                holdsReplicas(node) && node.health() != NodeHealth.LIVE && !node.health().isGone(),
+            node ->
+                node.info().name()
+                    + " is down. Start it again, or add a replacement and run 'tessera node decommission'.",
+            "%d more nodes are down."));
     long voterCount =
         status.nodes().stream()
             .filter(node -> node.health() == NodeHealth.LIVE)
@@ -141,11 +152,14 @@ public record Diagnosis(Health health, List<String> advice) {
           status.volumes().blockedCount()
               + " volumes wait for unreachable replicas, which may hold the only copies of some objects. Start those nodes, or run 'tessera node decommission' on each that will not return, to give up its copies.");
     }
-    for (ClusterStatus.ClockSkew skew : status.clockSkews()) {
-      advice.add(
-          "The clock of %s differs by %+d ms from the coordinator leader's. Synchronize both machines with NTP."
-              .formatted(skew.nodeName(), skew.offsetMillis()));
-    }
+    advice.addAll(
+        describeEach(
+            status.clockSkews(),
+            _ -> true,
+            skew ->
+                "The clock of %s differs by %+d ms from the coordinator leader's. Synchronize both machines with NTP."
+                    .formatted(skew.nodeName(), skew.offsetMillis()),
+            "%d more nodes have such a clock."));
     if (countLive(status, Role.WITNESS) == 0) {
       advice.add(
           "No witness is running, so storage nodes validate reads themselves. Start a witness.");
@@ -155,23 +169,39 @@ public record Diagnosis(Health health, List<String> advice) {
 
   private static List<String> findNotices(ClusterStatus status) {
     List<String> advice = new ArrayList<>(DiskAdvice.describeNotices(status));
-    for (NodeStatus node : status.nodes()) {
-      String name = node.info().name();
-      if (node.health() != NodeHealth.LIVE) {
-        continue;
-      }
-      if (node.isDrained()) {
-        advice.add(name + " is drained. Stop it.");
-      } else if (node.freeBytes() > 0
-          && node.freeBytes() < MIN_FREE_FRACTION * node.capacityBytes()) {
-        advice.add(
-            name
-                + " has only "
-                + Sizes.format(node.freeBytes())
-                + " free. Add storage nodes or delete objects.");
-      }
-    }
+    List<NodeStatus> liveNodes =
+        status.nodes().stream().filter(node -> node.health() == NodeHealth.LIVE).toList();
+    advice.addAll(
+        describeEach(
+            liveNodes,
+            NodeStatus::isDrained,
+            node -> node.info().name() + " is drained. Stop it.",
+            "%d more nodes are drained."));
+    advice.addAll(
+        describeEach(
+            liveNodes.stream().sorted(Comparator.comparingLong(NodeStatus::freeBytes)).toList(),
+            node ->
+                !node.isDrained()
+                    && node.freeBytes() > 0
+                    && node.freeBytes() < MIN_FREE_FRACTION * node.capacityBytes(),
+            node ->
+                "%s has only %s free. Add storage nodes or delete objects."
+                    .formatted(node.info().name(), Sizes.format(node.freeBytes())),
+            "%d more nodes have little free space."));
     return advice;
+  }
+
+  /** Describes the first few subjects that pass {@code filter}, and counts the others. */
+  private static <T> List<String> describeEach(
+      List<T> subjects, Predicate<T> filter, Function<T, String> describe, String summaryFormat) {
+    return AdviceLines.limitLines(
+        subjects.stream().filter(filter).map(describe).toList(), MAX_LINES_PER_KIND, summaryFormat);
+  }
+
+  private static boolean holdsReplicas(NodeStatus node) {
+    Role role = node.info().role();
+    return (role == Role.STORAGE || role == Role.COORDINATOR)
+        && node.groupCount() + node.volumeCount() > 0;
   }
 
   /** Omits decommissioned nodes, which get no new work. */

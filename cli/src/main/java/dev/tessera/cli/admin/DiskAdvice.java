@@ -56,11 +56,7 @@ final class DiskAdvice {
         }
       }
     }
-    int omittedCount = lines.size() - MAX_LINE_COUNT;
-    if (omittedCount > 0) {
-      lines.subList(MAX_LINE_COUNT, lines.size()).clear();
-      lines.add("'tessera disk list' shows " + omittedCount + " more such disks.");
-    }
-    return lines;
+    return AdviceLines.limitLines(
+        lines, MAX_LINE_COUNT, "'tessera disk list' shows %d more such disks.");
   }
 }

@@ -256,6 +256,27 @@ class DiagnosisTest {
   }
 
   @Test
+  void limitsTheAdviceForManyNodesAndNamesTheFullestFirst() {
+    NodeStatus[] nodes =
+        Stream.of(
+                Stream.of(GATEWAY, WITNESS),
+                IntStream.range(0, 260)
+                    .mapToObj(id -> createNode("down-" + id, Role.STORAGE, NodeHealth.DOWN, 50)),
+                IntStream.range(0, 520)
+                    .mapToObj(id -> createNode("live-" + id, Role.STORAGE, NodeHealth.LIVE, 9)),
+                Stream.of(createNode("fullest", Role.STORAGE, NodeHealth.LIVE, 1)))
+            .flatMap(stream -> stream)
+            .toArray(NodeStatus[]::new);
+
+    List<String> advice = diagnoseCluster(true, 0, nodes).advice();
+
+    assertThat(advice)
+        .hasSize(12)
+        .contains("255 more nodes are down.", "516 more nodes have little free space.");
+    assertThat(advice.get(6)).startsWith("fullest has only 1 B free");
+  }
+
+  @Test
   void warnsOfNearlyFullDisk() {
     assertThat(
             diagnoseCluster(

@@ -10,6 +10,7 @@ import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.GroupStatus;
 import dev.tessera.rpc.NodeRef;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +33,14 @@ public final class StatusBuilder {
     long propagatedVersion = state.version();
     for (GroupPlacement group : view.getMap().groups()) {
       GroupStatus status = view.findLeaderReport(group.id());
-      if (status != null) {
-        groups.add(status);
-        EpochRecord record = status.record();
+      // In a handover, the old leader's next heartbeat can precede the new leader's.
+      GroupStatus newest =
+          status == null && wasRecentlyOpen.test(group.id())
+              ? findNewestReport(view, group)
+              : status;
+      if (newest != null) {
+        groups.add(newest);
+        EpochRecord record = newest.record();
         if ((record.sealed() && !wasRecentlyOpen.test(group.id()))
             || countConfirming(view, group.id(), record.fenceSet()) < record.getMajority()) {
           stalledGroupIds.add(group.id());
@@ -71,6 +77,15 @@ public final class StatusBuilder {
         waitReason,
         new ImpairedNodes(view).findNodes(),
         /* erasure= */ null);
+  }
+
+  private static @Nullable GroupStatus findNewestReport(ClusterView view, GroupPlacement group) {
+    return view.getNodes(group.replicas()).stream()
+        .filter(ObservedNode::isLive)
+        .flatMap(node -> node.getGroupReports().stream())
+        .filter(report -> report.groupId() == group.id())
+        .max(Comparator.comparingInt(report -> report.record().epoch()))
+        .orElse(null);
   }
 
   private static long countConfirming(ClusterView view, int groupId, List<NodeRef> replicas) {

@@ -28,6 +28,7 @@ public final class StorageModel {
   static final long CAPACITY_BYTES = 100_000_000_000_000L;
 
   public final Set<Integer> sealedGroupIds = new HashSet<>();
+  public final Set<Integer> leaderlessGroupIds = new HashSet<>();
   public final Set<Integer> laggingNodeIds = new HashSet<>();
   public final Map<Integer, List<NodeRef>> fenceSets = new HashMap<>();
   public final Map<Integer, VolumeReport> handoverReports = new HashMap<>();
@@ -150,7 +151,7 @@ public final class StorageModel {
                   record,
                   0,
                   0,
-                  replica.equals(record.leader()),
+                  replica.equals(record.leader()) && !leaderlessGroupIds.contains(group.id()),
                   !laggingNodeIds.contains(replica.id()),
                   List.copyOf(current),
                   false,

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param propagatedVersion the newest state version that a majority of every group has saved
  * @param coordinators the voters of the coordinator group, without those whose replica is silent
- * @param groups the report of each group's leader; a group without a live leader is absent
+ * @param groups the report of each group's leader, or a follower's during a handover; a group that
+ *     has had no live leader for a few seconds is absent
  * @param degradedGroupCount groups without a leader, three live and confirming voters that reach
  *     each other, or a fence set that is all live
  * @param replacementSuspended whether so many storage nodes are down that none is replaced
