@@ -33,7 +33,7 @@ Each figure is **one run** of 12 s unless stated, and no run had a violation or 
 
 **The default got slower with its cluster's age on both sets, which confounds the starred rows.** On B, the balancer made 330 moves in nine minutes under a steady load. A move leaves its small blobs behind and causes compactions: storage nodes went from 116 to 158 µs per request.
 The balancer now widens its margin once it has made half a correction for each group. In the model of `MovePlannerTest`, drifting loads then cause under 48 moves instead of 65.
-**The fleet did not show that gain:** the last run made only 10 moves, too few to widen the margin. It also had da17d394, which keeps refills off busy followers, and perhaps calmer hosts.
+**The fleet did not show that gain:** the last run made only 10 moves, too few to widen the margin. It also had da17d394, which keeps refills off busy followers, and perhaps calmer hosts. [Another rule](balancer-drift.md) has replaced that margin.
 
 ## The last build, for 60 s on B
 

@@ -30,6 +30,7 @@ final class LoadHistory {
   private Load lastShare = Load.ZERO;
   private Load shareBeforeMove = Load.ZERO;
   private boolean moving;
+  private double imbalanceSum;
 
   static Load getRates(GroupStatus status) {
     return new Load(status.readsPerSecond(), status.writesPerSecond());
@@ -53,6 +54,15 @@ final class LoadHistory {
     }
   }
 
+  /** {@code imbalance} is by how much one round's load is beyond its margin, or negative. */
+  void addImbalance(double imbalance) {
+    imbalanceSum = Math.max(0, imbalanceSum + imbalance);
+  }
+
+  double getImbalanceSum() {
+    return imbalanceSum;
+  }
+
   void startMove(Load addedShare) {
     shareBeforeMove = getShare();
     predictedShare = shareBeforeMove.add(addedShare);
@@ -71,6 +81,7 @@ final class LoadHistory {
   void finishMove(Load addedShare) {
     moving = false;
     predictedShare = shareBeforeMove.add(addedShare);
+    imbalanceSum = 0;
     discardSamples();
   }
 

@@ -59,23 +59,24 @@ public final class MovePlanner {
 
   /**
    * Loads that drift, as under a hypervisor, would keep ranges moving, which costs more than the
-   * imbalance (journal/time-with-slow-machines.md). So once the cluster has made this many recent
-   * corrections for each group, the margin widens by {@link #MARGIN_PER_CORRECTION} for each more.
+   * imbalance (journal/balancer-drift.md). So a <i>correction</i> waits until the load of one of
+   * its groups has been beyond the margin by this sum over the rounds, in multiples of the mean.
    */
-  private static final double FREE_CORRECTION_COUNT = 0.5;
+  private static final double MIN_IMBALANCE_SUM = 2;
 
-  private static final double MARGIN_PER_CORRECTION = 0.7;
-
-  /** Below a half, so that an idle group still gets a range. */
-  private static final double MAX_DRIFT_MARGIN = 0.45;
+  /** What the required sum grows by, if the cluster makes one correction for each group. */
+  private static final double IMBALANCE_SUM_PER_CORRECTION = 60;
 
   /** The count of corrections halves in 600 rounds. */
   private static final double CORRECTION_DECAY = Math.pow(0.5, 1 / 600.0);
 
-  /** A move by load is a <i>correction</i> if no group has had a lower load for a while. */
-  private static final double MIN_SPREAD_LOAD = 0.25;
+  /** A move to a group below this load, or from one above the next, starts a <i>spreading</i>. */
+  private static final double MAX_IDLE_LOAD = 0.25;
 
-  private static final int SPREADING_ROUND_COUNT = 20;
+  private static final double MIN_HOT_LOAD = 2.5;
+
+  /** A spreading lasts this long after such a move. Any other move by load is a correction. */
+  private static final int SPREADING_ROUND_COUNT = 30;
 
   private static final double RATE_SMOOTHING = 0.3;
 
@@ -143,6 +144,9 @@ public final class MovePlanner {
   /** The groups whose move has ended since {@link #survey}, which may show them as moving. */
   private final Set<Integer> finishedGroupIds = new HashSet<>();
 
+  /** The groups whose last move starts a spreading, if it succeeds. */
+  private final Set<Integer> spreadingSourceIds = new HashSet<>();
+
   private Load clusterRates = Load.ZERO;
   private double peakLeaderCost;
 
@@ -179,7 +183,11 @@ public final class MovePlanner {
     }
     survey = new Survey(placements, statuses, healthyGroupIds);
     finishedGroupIds.clear();
-    return new Round().planMoves();
+    Round round = new Round();
+    if (!isDecline) {
+      round.sumImbalances();
+    }
+    return round.planMoves();
   }
 
   /**
@@ -197,7 +205,9 @@ public final class MovePlanner {
     if (move.reason() != Reason.LOAD) {
       return List.of();
     }
-    if (roundIndex >= spreadingEndRound) {
+    if (spreadingSourceIds.contains(move.sourceGroupId())) {
+      spreadingEndRound = roundIndex + SPREADING_ROUND_COUNT;
+    } else if (roundIndex >= spreadingEndRound) {
       correctionCount++;
     }
     balancingEndRound = roundIndex + BALANCING_ROUND_COUNT;
@@ -284,10 +294,6 @@ public final class MovePlanner {
               .anyMatch(group ->
                   getHistory(group.id()).isMoving()
                       && loads.getLeaderLoad(group) > 1 + PREDICTION_MARGIN);
-      if (placements.stream()
-          .anyMatch(group -> loads.getLeaderLoad(group) < MIN_SPREAD_LOAD && isHealthy(group))) {
-        spreadingEndRound = roundIndex + SPREADING_ROUND_COUNT;
-      }
       for (GroupPlacement placement : placements) {
         GroupStatus status = survey.statuses.get(placement.id());
         LoadHistory history = getHistory(placement.id());
@@ -296,6 +302,17 @@ public final class MovePlanner {
                 || (!status.moving() && !status.record().sealed()))
             && history.isKnown()) {
           available.add(new Group(placement, status, history));
+        }
+      }
+    }
+
+    /** A light load leaves groups idle on purpose. */
+    void sumImbalances() {
+      if (survey.placements.stream().anyMatch(group -> loads.getMaxLoad(group) > 1)) {
+        for (GroupPlacement group : survey.placements) {
+          double excess = loads.getMaxLoad(group) - (1 + MoveEffect.UNBALANCED_MARGIN);
+          double deficit = 1 - 2 * MoveEffect.UNBALANCED_MARGIN - loads.getLeaderLoad(group);
+          getHistory(group.id()).addImbalance(Math.max(excess, deficit));
         }
       }
     }
@@ -338,6 +355,10 @@ public final class MovePlanner {
     }
 
     private void addMove(Reason reason, Group source, Group destination) {
+      spreadingSourceIds.remove(source.placement.id());
+      if (startsSpreading(source, destination)) {
+        spreadingSourceIds.add(source.placement.id());
+      }
       MoveEffect effect = predictEffect(source, destination);
       long sizeGapBytes = source.status.sizeBytes() - destination.status.sizeBytes();
       moves.add(
@@ -376,7 +397,8 @@ public final class MovePlanner {
       Group best = null;
       double bestScore = 0;
       for (Group group : available) {
-        if (overloaded || loads.getLeaderLoad(group.placement) < 1 - 2 * getMargin(group)) {
+        if ((overloaded || loads.getLeaderLoad(group.placement) < 1 - 2 * getMargin(group))
+            && isMoveDue(source, group)) {
           MoveEffect effect = predictEffect(source, group);
           double gain = effect.computeGain(effect.findBestShare());
           double minGain =
@@ -390,6 +412,21 @@ public final class MovePlanner {
         }
       }
       return Optional.ofNullable(best);
+    }
+
+    private boolean startsSpreading(Group source, Group destination) {
+      return loads.getMaxLoad(source.placement) > MIN_HOT_LOAD
+          || loads.getLeaderLoad(destination.placement) < MAX_IDLE_LOAD;
+    }
+
+    private boolean isMoveDue(Group source, Group destination) {
+      double requiredSum =
+          MIN_IMBALANCE_SUM
+              + IMBALANCE_SUM_PER_CORRECTION * correctionCount / survey.placements.size();
+      return roundIndex < spreadingEndRound
+          || startsSpreading(source, destination)
+          || Math.max(source.history.getImbalanceSum(), destination.history.getImbalanceSum())
+              >= requiredSum;
     }
 
     private Optional<Group> findSizeDestination(Group source) {
@@ -446,11 +483,6 @@ public final class MovePlanner {
               : roundIndex < balancingEndRound
                   ? MoveEffect.BALANCED_MARGIN
                   : MoveEffect.UNBALANCED_MARGIN;
-      double excessCount = correctionCount / survey.placements.size() - FREE_CORRECTION_COUNT;
-      if (excessCount > 0) {
-        double driftMargin = MoveEffect.UNBALANCED_MARGIN + MARGIN_PER_CORRECTION * excessCount;
-        margin = Math.max(margin, Math.min(MAX_DRIFT_MARGIN, driftMargin));
-      }
       return Math.max(
           margin + NOISE_MARGIN / (sampleCount * sampleCount),
           MIN_STANDARD_ERROR_COUNT * deviation / Math.sqrt(sampleCount));

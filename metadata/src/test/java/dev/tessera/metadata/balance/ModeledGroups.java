@@ -88,7 +88,7 @@ final class ModeledGroups {
   record Outcome(int moveCount, double maxNodeLoad, double maxWitnessLoad) {}
 
   final List<Group> groups = new ArrayList<>();
-  final MovePlanner planner = new MovePlanner();
+  MovePlanner planner = new MovePlanner();
   final TestGroup objects = new TestGroup();
   private final List<PlannedMove> followUps = new ArrayList<>();
   private long nowMillis;

@@ -160,6 +160,43 @@ class MovePlannerTest {
     assertThat(cluster.groups).allMatch(group -> !group.ranges.isEmpty());
   }
 
+  /** The load pauses for 13 of every 40 s, or the planner's leader changes every 2 minutes. */
+  @ParameterizedTest
+  @CsvSource({"13, 600", "0, 120"})
+  void movesLittleWhileClientsChangeTheirSpeeds(int pauseSeconds, int termSeconds) {
+    ModeledGroups cluster = new ModeledGroups(8);
+    DriftingClients clients = new DriftingClients(random, 0.35);
+    cluster.storeObjects(Stream.generate(clients.drawWorkload().readKeys()).limit(5_000));
+    IntStream.range(0, 60).forEach(_ -> cluster.runWorkload(clients.drawWorkload(), 1));
+
+    int moveCount = 0;
+    for (int second = 60; second < 600; second++) {
+      if (second % termSeconds == 0) {
+        cluster.planner = new MovePlanner();
+      }
+      Workload workload = clients.drawWorkload();
+      boolean isPaused = second % 40 >= 40 - pauseSeconds;
+      Workload idle = new Workload(Load.ZERO, anyUser, anyUser);
+      moveCount += cluster.runWorkload(isPaused ? idle : workload, 1).moveCount();
+    }
+
+    assertThat(moveCount).isLessThan(3 * cluster.groups.size() / 2);
+  }
+
+  @Test
+  void correctsAModerateImbalanceThatLasts() {
+    ModeledGroups cluster = new ModeledGroups(8);
+    cluster.storeObjects(Stream.generate(anyUser).limit(5_000));
+    cluster.runWorkload(mainWorkload, 120);
+    Supplier<ObjectKey> busyUsers = createKeys(40_000, 41_000);
+    Supplier<ObjectKey> keys = () -> random.nextInt(40) == 0 ? busyUsers.get() : anyUser.get();
+    Workload workload = new Workload(MAIN_MIX, keys, keys);
+
+    assertThat(cluster.runWorkload(workload, 3).maxNodeLoad()).isGreaterThan(1.4);
+    cluster.runWorkload(workload, 30);
+    assertThat(cluster.runWorkload(workload, 30).maxNodeLoad()).isLessThan(1.25);
+  }
+
   /** Each of 32 sets of users gets 70% to 130% of its requests. */
   private Workload createSkewedWorkload() {
     double[] weights = random.doubles(32, 0.7, 1.3).toArray();
