@@ -59,6 +59,8 @@ final class VolumeSelector {
   private long mapVersion = -1;
   private long nextStateCheckMillis = Long.MIN_VALUE;
   private long rotation;
+  private boolean hasLiveVolume;
+  private long liveVolumeMapVersion = -1;
 
   /** Without a zone, every write has two copies, and must not visit all nodes to find a third. */
   private long nextTwoCopyCheckMillis = Long.MIN_VALUE;
@@ -242,16 +244,31 @@ final class VolumeSelector {
     return volume.membershipVersion() <= rejectedMembershipVersions.getOrDefault(volume.id(), -1);
   }
 
-  /** Ignores the slow marks of the map, because a blob outside its cell costs every later read. */
+  /**
+   * Ignores the slow marks of the map, because a blob outside its cell costs every later read. It
+   * also ignores the dead nodes while each volume has one, as just after a zone has returned.
+   */
   private boolean areResponsive(List<NodeRef> nodes) {
     for (NodeRef node : nodes) {
       if (health.getState(node) != PeerState.HEALTHY
           || health.getLatencies().isSlow(node)
-          || directory.getIndex().isReportedDead(node)) {
+          || (directory.getIndex().isReportedDead(node) && hasLiveVolume())) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns whether some writable volume has no replica that is reported dead. */
+  private boolean hasLiveVolume() {
+    VolumeIndex index = directory.getIndex();
+    if (liveVolumeMapVersion != index.getMap().version()) {
+      liveVolumeMapVersion = index.getMap().version();
+      hasLiveVolume =
+          index.listWritableVolumes().stream()
+              .anyMatch(volume -> volume.replicas().stream().noneMatch(index::isReportedDead));
+    }
+    return hasLiveVolume;
   }
 
   /** Visits the volumes from a random position, and only until it has enough ideal ones. */

@@ -10,6 +10,7 @@ import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.WriteBlobs;
 import dev.tessera.protocol.blob.BlobRpc.WriteStatus;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.WitnessIdentity;
@@ -63,6 +64,7 @@ class CellWriteTest implements RpcClient {
               .toList());
   private List<NodeRef> groupReplicas = createNodes(1, 2, 3);
   private int wireVersion = WireVersions.VERSION_4;
+  private List<NodeRef> deadNodes = List.of();
   private Fault fault;
   private Set<Integer> faultyNodeIds = Set.of(2);
 
@@ -119,6 +121,15 @@ class CellWriteTest implements RpcClient {
   }
 
   @Test
+  void leavesACellWithANodeThatIsReportedDeadUnlessEveryVolumeHasOne() {
+    deadNodes = createNodes(2);
+    assertThat(writeBlobs(BLOB_LENGTH)).noneMatch(blob -> blob.volumeId() == CELL_VOLUME_ID);
+
+    deadNodes = createNodes(2, 5, 8, 11);
+    assertThat(writeBlobs(BLOB_LENGTH)).allMatch(blob -> blob.volumeId() == CELL_VOLUME_ID);
+  }
+
+  @Test
   void spreadsLargeBlobs() {
     assertThat(writeBlobs(BlobRef.MAX_SMALL_LENGTH + 1))
         .extracting(BlobRef::volumeId)
@@ -146,7 +157,11 @@ class CellWriteTest implements RpcClient {
 
   /** The blob with index {@code i} has a key whose leader is replica {@code i % 3}. */
   private List<BlobRef> writeBlobs(int length) {
-    ClusterMap map = new ClusterMap(1, List.of(), List.of(), volumes, wireVersion);
+    List<NodeInfo> nodes =
+        deadNodes.stream()
+            .map(node -> new NodeInfo(node, "", NodeInfo.Role.STORAGE, "", "", false, false))
+            .toList();
+    ClusterMap map = new ClusterMap(1, nodes, List.of(), volumes, wireVersion);
     BlobQueues queues =
         new BlobQueues(
             BatchLoop.createShared(scheduler, new FixedBatchPolicy(3_000_000, false), metrics),
