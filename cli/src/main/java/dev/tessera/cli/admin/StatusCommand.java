@@ -7,16 +7,13 @@ import dev.tessera.command.CommandException;
 import dev.tessera.command.Failures;
 import dev.tessera.command.Json;
 import dev.tessera.command.Sizes;
-import dev.tessera.command.Table;
 import dev.tessera.protocol.cluster.ClusterStatus;
 import dev.tessera.protocol.cluster.ErasureStatus;
 import dev.tessera.protocol.cluster.NodeHealth;
-import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.rpc.RpcException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -45,6 +42,9 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Option(names = "--json", description = "Print JSON instead of text.")
   boolean printsJson;
+
+  @Option(names = "--all-nodes", description = "Print a row for each node, also from 100 nodes on.")
+  boolean printsAllNodes;
 
   /** The output of {@code --json}. */
   record Report(
@@ -76,7 +76,11 @@ public final class StatusCommand implements Callable<Integer> {
                   status.erasure())));
     } else {
       printSummary(status, diagnosis, output);
-      printNodes(status, output);
+      if (status.map().hasManyNodes() && !printsAllNodes) {
+        NodeTable.printTotals(status.nodes(), output);
+      } else {
+        NodeTable.printNodes(status.nodes(), output);
+      }
       diagnosis.advice().forEach(advice -> output.println("\n* " + advice));
       if (!lostObjects.isEmpty()) {
         output.println("\nThe lost objects include:");
@@ -175,28 +179,5 @@ public final class StatusCommand implements Callable<Integer> {
                     + " left to copy"));
     output.println("Erasure:     " + ErasureSummary.describeStatus(status.erasure()));
     output.println();
-  }
-
-  private static void printNodes(ClusterStatus status, PrintWriter output) {
-    Table table =
-        new Table("NODE", "ID", "ADDRESS", "ZONE", "STATE", "GROUPS", "VOLUMES", "BLOBS", "FREE");
-    for (ClusterStatus.NodeStatus node :
-        status.nodes().stream().sorted(Comparator.comparing(each -> each.info().name())).toList()) {
-      NodeInfo info = node.info();
-      boolean hasBlobs = node.capacityBytes() > 0;
-      table.addRow(
-          info.name(),
-          info.ref().id(),
-          info.ref().address(),
-          info.zone(),
-          node.health().name().toLowerCase(Locale.ROOT)
-              + (node.isDrained() ? ", drained" : info.draining() ? ", draining" : "")
-              + (info.slow() ? ", slow" : ""),
-          info.role() == NodeInfo.Role.GATEWAY ? null : node.groupCount(),
-          hasBlobs ? node.volumeCount() : null,
-          hasBlobs ? Sizes.format(node.liveBytes()) : null,
-          hasBlobs ? Sizes.format(node.freeBytes()) : null);
-    }
-    table.print(output);
   }
 }

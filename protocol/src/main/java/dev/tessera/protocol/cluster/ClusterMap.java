@@ -23,6 +23,8 @@ public record ClusterMap(
     int masterKeyId) {
   public static final ClusterMap EMPTY = new ClusterMap(0, List.of(), List.of(), List.of());
 
+  private static final int MANY_NODES_COUNT = 100;
+
   public ClusterMap(
       long version, List<NodeInfo> nodes, List<GroupPlacement> groups, List<Volume> volumes) {
     this(version, nodes, groups, volumes, WireVersions.INITIAL_VERSION);
@@ -55,6 +57,11 @@ public record ClusterMap(
         .filter(node -> !node.ref().address().equals(ownAddress))
         .map(node -> new ZoneMember(node.ref().address(), node.zone(), node.live()))
         .toList();
+  }
+
+  /** Whether there are so many nodes that one process cannot accept all their connections at once. */
+  public boolean hasManyNodes() {
+    return nodes.size() >= MANY_NODES_COUNT;
   }
 
   /** Whether this map descends from a resume without a storage quorum. */
