@@ -4,6 +4,8 @@ import static dev.tessera.coordinator.SimulatedCluster.ADDRESSES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.protocol.cluster.NodeHealth;
+import dev.tessera.rpc.HeartbeatDetector;
+import dev.tessera.rpc.NodeRef;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +66,33 @@ class ControlTrafficTest {
 
     assertThat(cluster.getStatus().nodes()).allMatch(node -> node.health() == NodeHealth.LIVE);
     assertThat(cluster.getStatus().map().version()).isEqualTo(mapVersion);
+  }
+
+  @Test
+  void keepsConnectionsToTheFollowersOpenOnlyInALargeCluster() {
+    cluster.startCluster(3);
+    assertThat(countFollowerPings()).isZero();
+
+    for (int id = 1_000; id < 1_100; id++) {
+      cluster.startNode(new NodeRef(id, "witness" + (char) id));
+    }
+    network.runFor(5_000);
+
+    assertThat(countFollowerPings()).isEqualTo(2 * cluster.nodes.size());
+  }
+
+  /** Counts them for 30 s. */
+  private int countFollowerPings() {
+    List<String> destinations = new ArrayList<>();
+    network.requestLoss =
+        (address, method) -> {
+          if (method.id() == HeartbeatDetector.HEARTBEAT.id() && ADDRESSES.contains(address)) {
+            destinations.add(address);
+          }
+          return false;
+        };
+    network.runFor(30_000);
+    return destinations.size();
   }
 
   private int countCoordinatorCalls() {

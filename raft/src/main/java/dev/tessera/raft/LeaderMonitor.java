@@ -4,6 +4,7 @@ import dev.tessera.rpc.FailureDetector;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.Scheduler;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ public final class LeaderMonitor implements AutoCloseable {
   private final Replica replica;
   private final FailureDetector detector;
   private final Scheduler scheduler;
+  private final IntSupplier electionDelayMillis;
   private final AtomicLong appendCount = new AtomicLong();
   private volatile FailureDetector.Subscription subscription = () -> {};
   private volatile long startupTerm;
@@ -49,7 +51,17 @@ public final class LeaderMonitor implements AutoCloseable {
   private volatile @Nullable Leader leader;
   private volatile @Nullable Suspicion suspicion;
 
-  public LeaderMonitor(int nodeId, Replica replica, FailureDetector detector, Scheduler scheduler) {
+  /**
+   * A positive {@code electionDelayMillis} extends every timeout, and a suspicion then starts no
+   * election. It suits a group whose elections cost more than its outages.
+   */
+  public LeaderMonitor(
+      int nodeId,
+      Replica replica,
+      FailureDetector detector,
+      Scheduler scheduler,
+      IntSupplier electionDelayMillis) {
+    this.electionDelayMillis = electionDelayMillis;
     this.nodeId = nodeId;
     this.replica = replica;
     this.detector = detector;
@@ -85,13 +97,16 @@ public final class LeaderMonitor implements AutoCloseable {
     }
     Leader known = leader;
     return known == null || detector.isSuspected(known.address())
-        ? MIN_ELECTION_TIMEOUT_MILLIS
+        ? MIN_ELECTION_TIMEOUT_MILLIS + electionDelayMillis.getAsInt()
         : getQuorumTimeoutMillis();
   }
 
   /** Returns how long a leader or a candidate waits for the responses of a majority. */
   public int getQuorumTimeoutMillis() {
-    return Math.toIntExact(MIN_ELECTION_TIMEOUT_MILLIS + detector.getStarvationMarginMillis());
+    return Math.toIntExact(
+        MIN_ELECTION_TIMEOUT_MILLIS
+            + electionDelayMillis.getAsInt()
+            + detector.getStarvationMarginMillis());
   }
 
   /**
@@ -115,6 +130,7 @@ public final class LeaderMonitor implements AutoCloseable {
   private boolean isLeaderSuspected() {
     Suspicion current = suspicion;
     return current != null
+        && electionDelayMillis.getAsInt() == 0
         && scheduler.getMillis() < current.deadlineMillis()
         && replica.isFollowerIn(current.leader().term())
         && detector.isSuspected(current.leader().address());

@@ -32,7 +32,8 @@ final class SimulatedVoter implements LeaderMonitor.Replica {
             replica.getSelf().id(),
             this,
             replica.getNode().createClient(scheduler).getFailureDetector(),
-            scheduler);
+            scheduler,
+            () -> 0);
     monitor.start(0);
   }
 

@@ -66,6 +66,9 @@ public final class CoordinatorClient {
   private static final long HEARTBEAT_TIMEOUT_MILLIS = 1_000;
   private static final long COMMAND_TIMEOUT_MILLIS = 5_000;
 
+  /** Half of the transport's idle timeout. */
+  private static final long PING_PERIOD_MILLIS = 30_000;
+
   private final Scheduler scheduler;
   private final PeerProber prober;
   private final RoundTripMeter roundTrips;
@@ -192,6 +195,8 @@ public final class CoordinatorClient {
   public void start() {
     local.addListener(scheduler, connection::learnAddresses);
     scheduler.execute(this::sendHeartbeat);
+    // The node IDs are random, so nodes that start together connect at different times.
+    scheduler.schedule(Math.floorMod(self.ref().id(), PING_PERIOD_MILLIS), this::pingFollowers);
     if (self.role() == NodeInfo.Role.GATEWAY) {
       sync.startStorageFallback();
     } else if (self.role() == NodeInfo.Role.STORAGE) {
@@ -348,6 +353,13 @@ public final class CoordinatorClient {
   }
 
   /** The next heartbeat is the retry, so an outage costs one call per coordinator and period. */
+  private void pingFollowers() {
+    if (getMap().hasManyNodes()) {
+      connection.pingFollowers();
+    }
+    scheduler.schedule(PING_PERIOD_MILLIS, this::pingFollowers);
+  }
+
   private void sendHeartbeat() {
     long requestMillis = scheduler.getMillis();
     prober.probeNextPeers(getMap());

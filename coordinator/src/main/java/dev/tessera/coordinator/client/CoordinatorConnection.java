@@ -10,8 +10,10 @@ import dev.tessera.protocol.cluster.CoordinatorRpc.StateVersion;
 import dev.tessera.protocol.cluster.CoordinatorRpc.SyncRequest;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.StateDelta;
+import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.FailFastClient;
 import dev.tessera.rpc.Futures;
+import dev.tessera.rpc.HeartbeatDetector;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
 import dev.tessera.rpc.RpcException.Code;
@@ -85,6 +87,20 @@ final class CoordinatorConnection {
             .filter(node -> node.role() == NodeInfo.Role.COORDINATOR)
             .map(node -> node.ref().address());
     addresses = Stream.concat(configuredAddresses.stream(), registered).distinct().toList();
+  }
+
+  /**
+   * Keeps this client's and the failure detector's connections to the followers open. A new leader
+   * would otherwise get two handshakes from every node at once (journal/thousand-nodes.md).
+   */
+  void pingFollowers() {
+    for (String address : addresses) {
+      if (!address.equals(leaderAddress)) {
+        client.getFailureDetector().probePeer(address);
+        client.call(
+            address, HeartbeatDetector.HEARTBEAT, Empty.INSTANCE, FIRST_ATTEMPT_TIMEOUT_MILLIS);
+      }
+    }
   }
 
   /** Makes an unknown {@code namedAddress} the next one to try. The next map replaces it. */

@@ -59,7 +59,9 @@ public record ClusterMap(
         .toList();
   }
 
-  /** Whether there are so many nodes that one process cannot accept all their connections at once. */
+  /**
+   * Whether there are so many nodes that one process cannot accept all their connections at once.
+   */
   public boolean hasManyNodes() {
     return nodes.size() >= MANY_NODES_COUNT;
   }

@@ -7,6 +7,7 @@ import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /** What the replicas of a process share. */
 record HostResources(
@@ -19,4 +20,5 @@ record HostResources(
     SnapshotTransfers snapshotTransfers,
     BooleanSupplier allowsComparison,
     BooleanSupplier allowsCursors,
+    IntSupplier electionDelayMillis,
     MeterRegistry meters) {}

@@ -64,6 +64,7 @@ public final class JraftHost implements RaftHost, LogRecovery {
   private final HostEraser eraser;
   private volatile boolean allowsComparison;
   private volatile IntSupplier wireVersion = () -> WireVersions.VERSION_3;
+  private volatile int electionDelayMillis;
   private boolean closed;
 
   /**
@@ -96,6 +97,7 @@ public final class JraftHost implements RaftHost, LogRecovery {
             new SnapshotTransfers(scheduler),
             () -> allowsComparison,
             () -> wireVersion.getAsInt() >= WireVersions.VERSION_4,
+            () -> electionDelayMillis,
             meters);
     identity.getVerification().recordStoredGroups(listGroups());
     eraser = new HostEraser(replicas, this::listGroups);
@@ -275,6 +277,11 @@ public final class JraftHost implements RaftHost, LogRecovery {
   /** Sets the source of the cluster's wire version, which any thread may call. */
   public void setWireVersion(IntSupplier supplier) {
     wireVersion = supplier;
+  }
+
+  /** Sets what every replica adds to its election timeout. Callable from any thread. */
+  public void setElectionDelayMillis(int delayMillis) {
+    electionDelayMillis = delayMillis;
   }
 
   /** Sets whether leaders start comparisons of their replicas. Callable from any thread. */

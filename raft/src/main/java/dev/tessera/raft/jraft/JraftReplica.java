@@ -126,7 +126,11 @@ final class JraftReplica<R> implements RaftReplica<R> {
     guard = new RollbackGuard(node, host, disk, failure);
     leaderMonitor =
         new LeaderMonitor(
-            self.id(), node, host.client().getFailureDetector(), new ExecutorScheduler(control));
+            self.id(),
+            node,
+            host.client().getFailureDetector(),
+            new ExecutorScheduler(control),
+            host.electionDelayMillis());
     options =
         new ReplicaOptions(
             disk,

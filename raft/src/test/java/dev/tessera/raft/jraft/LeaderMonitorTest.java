@@ -31,4 +31,23 @@ class LeaderMonitorTest {
       group.nodes.forEach(group::assertComplete);
     }
   }
+
+  @Test
+  void replacesOnlyAStoppedLeaderIfElectionsAreDelayed() throws IOException {
+    try (TestGroup group = new TestGroup(directory)) {
+      group.writeKeys(20, 16);
+      group.nodes.forEach(node -> node.host.setElectionDelayMillis(1_400));
+      TestNode leader = group.awaitLeader();
+      long term = leader.state.leaderTerm;
+
+      group.getOthers(leader).forEach(node -> node.failingHeartbeatAddress = leader.address);
+      await()
+          .during(TestGroup.ELECTION_OBSERVATION)
+          .failFast(() -> leader.state.leaderTerm != term)
+          .until(leader::isLeader);
+
+      leader.stop();
+      waitUntil(() -> group.getOthers(leader).stream().anyMatch(TestNode::isLeader));
+    }
+  }
 }
