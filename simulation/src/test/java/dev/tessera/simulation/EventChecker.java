@@ -3,8 +3,10 @@ package dev.tessera.simulation;
 import dev.tessera.gateway.metadata.BucketSettingsClient;
 import dev.tessera.gateway.metadata.WriteSource;
 import dev.tessera.metadata.state.event.Outbox;
+import dev.tessera.metadata.state.row.BucketFence;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.cluster.Webhook;
+import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
@@ -54,7 +56,10 @@ final class EventChecker {
   private final Simulator simulator;
   private final Map<ObjectKey, List<Commit>> commitsByKey = new TreeMap<>();
   private final Map<ObjectKey, List<OverwrittenWrite>> overwrittenByKey = new TreeMap<>();
-  private boolean isEnabled;
+  private final Map<Integer, BucketSettings> settingsByGroupId = new TreeMap<>();
+
+  /** The settings of the group whose batch is being checked, as of its current mutation. */
+  private BucketSettings batchSettings = BucketSettings.INITIAL;
 
   EventChecker(Cluster cluster) {
     this.cluster = cluster;
@@ -67,29 +72,61 @@ final class EventChecker {
 
   /** Call it before the first write. */
   void enableNotifications() {
+    CompletableFuture<?> change = changeRules(true);
+    simulator.runUntil(
+        Invariant.LIVENESS,
+        TIMEOUT_MILLIS,
+        () -> change.state() == Future.State.SUCCESS ? null : "the notifications are not enabled");
+  }
+
+  /** Removes and adds the rules in turn, until {@code endMillis}. A change may fail. */
+  void toggleRules(boolean hasRules, long endMillis) {
+    if (simulator.getMillis() < endMillis) {
+      changeRules(hasRules);
+      simulator.scheduleWithin(50, 400, () -> toggleRules(!hasRules, endMillis));
+    }
+  }
+
+  private CompletableFuture<?> changeRules(boolean hasRules) {
     NotificationSettings settings =
         new NotificationSettings(
             "bucket",
             "region",
             List.of(
                 createRule(SimulatedWebhooks.COMPLETE), createRule(SimulatedWebhooks.OVERFLOWING)));
-    CompletableFuture<?> change =
-        cluster
-            .getGateways()
-            .getFirst()
-            .sendRequest(client ->
-                new BucketSettingsClient(client)
-                    .changeSettings(
-                        KeySpace.PERMANENT_BUCKET_ID,
-                        current -> current.withNotifications(settings),
-                        mutation ->
-                            client.writeMutation(
-                                mutation, WriteSource.withoutClient(client.createDeadline()))));
-    simulator.runUntil(
-        Invariant.LIVENESS,
-        TIMEOUT_MILLIS,
-        () -> change.state() == Future.State.SUCCESS ? null : "the notifications are not enabled");
-    isEnabled = true;
+    return cluster
+        .getGateways()
+        .getFirst()
+        .sendRequest(client ->
+            new BucketSettingsClient(client)
+                .changeSettings(
+                    KeySpace.PERMANENT_BUCKET_ID,
+                    current -> current.withNotifications(hasRules ? settings : null),
+                    mutation ->
+                        client.writeMutation(
+                            mutation, WriteSource.withoutClient(client.createDeadline()))));
+  }
+
+  /** Precedes the writes of each command that {@code group} has committed. */
+  void startCommand(SimulatedGroup group) {
+    batchSettings = settingsByGroupId.getOrDefault(group.getId(), BucketSettings.INITIAL);
+    settingsByGroupId.put(
+        group.getId(),
+        BucketFence.readFrom(group.getStore(), KeySpace.PERMANENT_BUCKET_ID).getSettings());
+  }
+
+  /** {@code mutation} has succeeded. */
+  void recordSettings(Mutation mutation) {
+    BucketSettings settings =
+        switch (mutation) {
+          case Mutation.ChangeSettings change -> change.settings();
+          case Mutation.CopySettings copy -> copy.settings();
+          default -> batchSettings;
+        };
+    if (mutation.key().getBucketId() == KeySpace.PERMANENT_BUCKET_ID
+        && settings.revision() > batchSettings.revision()) {
+      batchSettings = settings;
+    }
   }
 
   /**
@@ -261,7 +298,8 @@ final class EventChecker {
   }
 
   private boolean isSelected(Mutation mutation) {
-    return isEnabled && mutation.key().getBucketId() == KeySpace.PERMANENT_BUCKET_ID;
+    return batchSettings.notifications() != null
+        && mutation.key().getBucketId() == KeySpace.PERMANENT_BUCKET_ID;
   }
 
   private static Content getContent(ObjectEvent event) {

@@ -130,6 +130,8 @@ public enum Scenario {
       CRASH_LEADER,
       DEPOSE_LEADER,
       CHANGE_REPLICAS),
+  /** The notification rules come and go while writes are delayed. */
+  RULE_CHANGES(DELAY_WRITES, DELAY_WRITES, DELAY_WRITES, MOVE_RANGE),
   /** The gateways form a cache pool, whose owners are paused, dead or in an old epoch. */
   POOLED_READS(
       PAUSE_GATEWAY,
@@ -175,7 +177,7 @@ public enum Scenario {
       return List.of(scenario, RECOVERY);
     }
     if (scenario == LAGGING_REPLICAS) {
-      return List.of(scenario, CALL_PERIODS, NOTIFICATIONS);
+      return List.of(scenario, CALL_PERIODS, NOTIFICATIONS, RULE_CHANGES);
     }
     if (scenario == OLD_EPOCHS) {
       // A run of ERASURE lasts minutes of virtual time.

@@ -157,6 +157,9 @@ public final class Simulation {
     if (scenario == Scenario.NOTIFICATIONS) {
       writes.getEvents().enableNotifications();
     }
+    if (scenario == Scenario.RULE_CHANGES) {
+      writes.getEvents().toggleRules(true, simulator.getMillis() + FAULT_PHASE_MILLIS);
+    }
     ErasureChecker erasure = new ErasureChecker(cluster, writes.getModel());
     if (cluster.hasErasure()) {
       erasure.start();
@@ -197,7 +200,7 @@ public final class Simulation {
     if (scenario == Scenario.TENANTS) {
       tenants.checkService();
     }
-    if (scenario == Scenario.NOTIFICATIONS) {
+    if (scenario == Scenario.NOTIFICATIONS || scenario == Scenario.RULE_CHANGES) {
       // The retries of SDKs follow within 2 s.
       simulator.runFor(3_000);
       writes.getEvents().checkDelivery();

@@ -161,6 +161,7 @@ final class WriteChecker implements SimulatedGroup.Observer {
   @Override
   public void onCommitted(
       SimulatedGroup group, GroupCommand command, GroupState before, ApplyResult result) {
+    events.startCommand(group);
     if (command instanceof GroupCommand.RaiseGeneration raise) {
       KeySpace.KEYS.stream()
           .filter(key -> before.record().ownsRange(KeyRange.ofKey(key)))
@@ -205,6 +206,9 @@ final class WriteChecker implements SimulatedGroup.Observer {
             && status != MutationStatus.WRONG_RANGE
             && status != MutationStatus.BATCH_FULL) {
           order.recordActivity(mutation);
+        }
+        if (status == MutationStatus.OK) {
+          events.recordSettings(mutation);
         }
         if (status == MutationStatus.OK
             && Arrays.binarySearch(batch.overwrittenIndexes(), firstIndex + index) >= 0) {

@@ -523,7 +523,11 @@ final class BatchTransaction {
     if (getFence(bucketId).getSettings().tenants() == null) {
       bucketsWithoutTenants.add(bucketId);
     }
-    fences.put(bucketId, getFence(bucketId).merge(fence));
+    BucketFence merged = getFence(bucketId).merge(fence);
+    if (merged.mayChangeRules(getFence(bucketId))) {
+      events.recordRuleChange();
+    }
+    fences.put(bucketId, merged);
     changedFences.add(bucketId);
     return MutationResult.OK;
   }

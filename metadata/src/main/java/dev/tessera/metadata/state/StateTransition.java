@@ -7,6 +7,7 @@ import dev.tessera.metadata.state.MoveState.Outgoing;
 import dev.tessera.metadata.state.MoveState.Phase;
 import dev.tessera.metadata.state.event.EventChanges;
 import dev.tessera.metadata.state.event.Outbox;
+import dev.tessera.metadata.state.row.BucketFence;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.metadata.state.row.SettingsRows;
 import dev.tessera.metadata.state.row.ValueBuffer;
@@ -143,6 +144,9 @@ final class StateTransition {
       references =
           references.countRelease(initialState.listStoredRanges(), moves.listStoredRanges(record));
     }
+    if (!(command instanceof GroupCommand.Batch) && hasChangedRules()) {
+      outbox = outbox.withRulesVersion(version);
+    }
     GroupState state =
         new GroupState(
             GroupState.FORMAT_VERSION,
@@ -156,9 +160,20 @@ final class StateTransition {
             dateLimitMillis,
             dates.equals(DateHistory.NONE) ? null : dates,
             references,
-            outbox.lastNumber() == 0 ? null : outbox);
+            outbox.lastNumber() == 0 && outbox.rulesVersion() == 0 ? null : outbox);
     changes.put(RowKeys.STATE, GroupState.CODEC.encode(state));
     return new ApplyResult(accepted, state, writeResults, overwrites.stream().toArray());
+  }
+
+  /** An import and a merge of settings also change the rules of keys that the group owns. */
+  private boolean hasChangedRules() {
+    return changes.getChanges().stream()
+        .anyMatch(change ->
+            change instanceof WriteSet.Put put
+                && put.key()[0] == RowKeys.BUCKET_FENCES
+                && BucketFence.CODEC
+                    .decode(put.value())
+                    .mayChangeRules(BucketFence.readFrom(view, put.key())));
   }
 
   private boolean applyBatch(GroupCommand.Batch batch, long term) {

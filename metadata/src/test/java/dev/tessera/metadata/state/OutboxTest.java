@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessera.metadata.state.event.EventRows;
 import dev.tessera.metadata.state.event.Outbox;
 import dev.tessera.metadata.state.row.RowKeys;
+import dev.tessera.metadata.state.row.SettingsRows;
 import dev.tessera.protocol.KeyRange;
+import dev.tessera.protocol.metadata.BucketSettings;
 import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationStatus;
@@ -21,7 +23,6 @@ import dev.tessera.protocol.notification.EventType;
 import dev.tessera.protocol.notification.ObjectEvent;
 import dev.tessera.protocol.object.ObjectRecord;
 import dev.tessera.protocol.object.VersionId;
-import dev.tessera.rpc.ExpectedFailure;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -216,9 +217,6 @@ class OutboxTest {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "A batch does not know since which version its bucket has had rules",
-      message = "the status of the overwritten PUT")
   void refusesAPutThatWasOverwrittenBeforeItsBucketHadRules() {
     group.changeSettings(settings -> settings.withNotifications(null));
     long laterVersion = group.getState().version() + 1;
@@ -228,6 +226,28 @@ class OutboxTest {
     assertThat(writeOverwritten(createPut("a", "overwritten"), laterVersion))
         .as("the status of the overwritten PUT")
         .isEqualTo(MutationStatus.OVERTAKEN);
+  }
+
+  @Test
+  void refusesAPutThatWasOverwrittenBeforeItsRulesWereMerged() {
+    BucketSettings withRules = group.getSettings();
+    TestGroup other = new TestGroup();
+    group.changeSettings(settings -> settings.withNotifications(null));
+    for (int count = 0; count < 3; count++) {
+      other.changeSettings(settings -> settings.withNotifications(withRules.notifications()));
+    }
+    long laterVersion = group.getState().version() + 1;
+    group.write(createPut("a", "replacing"));
+    group.apply(
+        new GroupCommand.MergeSettings(SettingsRows.readPage(other.store, KeyRange.ALL).entries()));
+    group.restart();
+
+    assertThat(writeOverwritten(createPut("a", "overwritten"), laterVersion))
+        .isEqualTo(MutationStatus.OVERTAKEN);
+    laterVersion = group.getState().version() + 1;
+    group.write(createPut("a", "later"));
+    assertThat(writeOverwritten(createPut("a", "overwritten"), laterVersion))
+        .isEqualTo(MutationStatus.OK);
   }
 
   @Test

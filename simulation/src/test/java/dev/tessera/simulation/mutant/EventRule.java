@@ -3,6 +3,7 @@ package dev.tessera.simulation.mutant;
 import static dev.tessera.simulation.Invariant.EXACT_EVENTS;
 import static dev.tessera.simulation.Invariant.REPORTED_DROPS;
 import static dev.tessera.simulation.Scenario.NOTIFICATIONS;
+import static dev.tessera.simulation.Scenario.RULE_CHANGES;
 import static dev.tessera.simulation.mutant.Patch.replaceValue;
 import static dev.tessera.simulation.mutant.Patch.skipStatement;
 
@@ -23,6 +24,8 @@ enum EventRule implements Rule {
   EVENT_OF_OVERWRITTEN_WRITE(skipStatement("BatchTransaction", "events.addOverwrittenWrite(")),
   EVENT_OF_OVERWRITTEN_PUT_IS_FOLLOWED(
       replaceValue("BatchTransaction", "!isPutOfMissingKey", "true")),
+  EVENT_OF_OVERWRITTEN_WRITE_HAS_THE_SAME_RULES(
+      replaceValue("EventChanges", "laterVersion > rulesVersion", "true")),
   EVENT_PRECEDES_ITS_OVERWRITE(
       replaceValue(
           "EventChanges",
@@ -42,6 +45,7 @@ enum EventRule implements Rule {
               new Mutant(EVENT_OF_RETRY_OMITTED, NOTIFICATIONS, EXACT_EVENTS),
               new Mutant(EVENT_OF_OVERWRITTEN_WRITE, NOTIFICATIONS, EXACT_EVENTS),
               new Mutant(EVENT_OF_OVERWRITTEN_PUT_IS_FOLLOWED, NOTIFICATIONS, EXACT_EVENTS),
+              new Mutant(EVENT_OF_OVERWRITTEN_WRITE_HAS_THE_SAME_RULES, RULE_CHANGES, EXACT_EVENTS),
               new Mutant(EVENT_PRECEDES_ITS_OVERWRITE, NOTIFICATIONS, EXACT_EVENTS)),
           List.of(
               new RedundantRule(

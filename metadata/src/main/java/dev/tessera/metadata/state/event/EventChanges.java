@@ -47,6 +47,7 @@ public final class EventChanges {
   private final List<NotificationRule> rules = new ArrayList<>();
 
   private long lastNumber;
+  private long rulesVersion;
 
   /** The reads of {@code view} must not count toward the batch's read limit. */
   public EventChanges(Outbox initial, long version, long timeMillis, KeyValueView view) {
@@ -55,6 +56,12 @@ public final class EventChanges {
     this.timeMillis = timeMillis;
     this.view = view;
     lastNumber = Math.max(initial.lastNumber(), timeMillis << NUMBER_BITS_PER_MILLI);
+    rulesVersion = initial.rulesVersion();
+  }
+
+  /** Records that this batch may change the rules of a bucket. */
+  public void recordRuleChange() {
+    rulesVersion = version;
   }
 
   /**
@@ -70,9 +77,13 @@ public final class EventChanges {
     }
   }
 
-  /** Returns whether {@link #addOverwrittenWrite} accepts {@code laterVersion}. */
+  /**
+   * Returns whether {@link #addOverwrittenWrite} accepts {@code laterVersion}. Under earlier rules,
+   * the write that has replaced the overwritten one may have had no event.
+   */
   public boolean coversVersion(long laterVersion) {
-    return SequencerHistory.coversVersion(view, initial, laterVersion);
+    return laterVersion > rulesVersion
+        && SequencerHistory.coversVersion(view, initial, laterVersion);
   }
 
   /**
@@ -93,7 +104,9 @@ public final class EventChanges {
   /** Adds the rows to {@code changes}, and returns the outbox. */
   public Outbox saveTo(ValueBuffer buffer, WriteSet changes) {
     if (rules.isEmpty()) {
-      return initial;
+      return rulesVersion == initial.rulesVersion()
+          ? initial
+          : initial.withRulesVersion(rulesVersion);
     }
     Map<String, Outbox.Backlog> backlogs = new TreeMap<>();
     initial.backlogs().forEach(backlog -> backlogs.put(backlog.webhookName(), backlog));
@@ -120,7 +133,8 @@ public final class EventChanges {
     return new Outbox(
         lastNumber,
         SequencerHistory.addCheckpoint(initial, version, changes),
-        List.copyOf(backlogs.values()));
+        List.copyOf(backlogs.values()),
+        rulesVersion);
   }
 
   private void addEvent(

@@ -17,9 +17,11 @@ import org.jspecify.annotations.Nullable;
  *     has adopted a range
  * @param checkpointCount see {@link SequencerHistory}
  * @param backlogs those with events or an unreported drop
+ * @param rulesVersion the group's version when the settings of a bucket with rules last changed
  */
-public record Outbox(long lastNumber, long checkpointCount, List<Backlog> backlogs) {
-  public static final Outbox EMPTY = new Outbox(0, 0, List.of());
+public record Outbox(
+    long lastNumber, long checkpointCount, List<Backlog> backlogs, long rulesVersion) {
+  public static final Outbox EMPTY = new Outbox(0, 0, List.of(), 0);
 
   /**
    * The events of one webhook, from {@code startIndex} to before {@code endIndex}. An index is
@@ -62,7 +64,11 @@ public record Outbox(long lastNumber, long checkpointCount, List<Backlog> backlo
 
   /** Continues above {@code sourceNumber}, for the keys of an adopted range. */
   public Outbox raiseNumber(long sourceNumber) {
-    return new Outbox(Math.max(lastNumber, sourceNumber), checkpointCount, backlogs);
+    return new Outbox(Math.max(lastNumber, sourceNumber), checkpointCount, backlogs, rulesVersion);
+  }
+
+  public Outbox withRulesVersion(long version) {
+    return new Outbox(lastNumber, checkpointCount, backlogs, version);
   }
 
   /** {@code trims} has at most one element for each webhook. */
@@ -76,7 +82,7 @@ public record Outbox(long lastNumber, long checkpointCount, List<Backlog> backlo
               : backlog);
     }
     remaining.removeIf(backlog -> backlog.countEvents() == 0 && backlog.dropped == null);
-    return new Outbox(lastNumber, checkpointCount, remaining);
+    return new Outbox(lastNumber, checkpointCount, remaining, rulesVersion);
   }
 
   private static Backlog trimBacklog(

@@ -65,6 +65,12 @@ public record BucketFence(int attempt, boolean closed, @Nullable BucketSettings 
     return getSettings().versioning() != BucketSettings.Versioning.NEVER_ENABLED;
   }
 
+  /** Returns whether this state has notification rules, which {@code earlier} may lack. */
+  public boolean mayChangeRules(BucketFence earlier) {
+    return getSettings().notifications() != null
+        && getSettings().revision() != earlier.getSettings().revision();
+  }
+
   /** Returns the later of the two states, with the later of the two settings. */
   public BucketFence merge(BucketFence other) {
     BucketFence later =
