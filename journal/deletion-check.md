@@ -13,9 +13,8 @@ Reading found three bugs, and the runs found none. Each fix has a test that fail
 
 ## Open
 
-- **KI-132.** A time of 0 means "unknown", as for a new replica, and a node reports the minimum of its parts. So an old disk lowers the reported time only if every part of its node knows its own, and a rebuilt index does not.
 - A record that is unreadable during the handover itself is still discarded without a confirmation, as in 0.2.0.
-- KI-131 now has a test. KI-130 still has none.
+- KI-131 now has a test. The check also found that an unknown time of one part hid that of an old disk, which is [fixed](erasure.md#one-rule-instead-of-four-gaps).
 
 ## Read without a finding
 

@@ -64,16 +64,23 @@ Call rows name their keys, and dropping them early would let a retry apply twice
   That was not enough: in a chaos run with 354 moves, the groups kept lowering each other, because each then began a whole new pass. A pass for a cutoff that the group has reached before now waits for nothing.
   That helps only while the cutoff stands still for longer than a pass. With two moves a second and deadlines of 200 and 300 s, the time still did not rise in 5 to 6 minutes (KI-131).
 - **A snapshot** resets the receiver's time before its download.
-- **A repair** can copy a blob whose deletion its source has missed. Withholding the report of each node that copies would stop the time in a large fleet, where one always does. So the cluster first agrees that all audits have passed a time, and each disk then sweeps once more.
+- **A repair** can copy a blob whose deletion its source has missed. So a copy lowers the receiver's time to the source's, durably and before the bytes arrive, until an orphan round has checked the volume's copies against their keys' rows.
 
 The garbage queue proves nothing about a disk: its backlogs are dropped after a day, and an old disk or a rebuilt index brings blobs back. So the audit looks up every blob, three times in a deadline.
 For 20 million blobs on a node, that is 23 lookups a second on average, beside the 53 of the orphan rounds' audit.
 
-These gaps remain. Each needs an outage, and the data goes in the next pass, but the reported time can be early until then:
+### One rule instead of four gaps
 
-- A missed blob is copied twice, through a second node, between the agreement and that node's sweep. Or the sweep finds a stale back reference to it, just after a move.
-- A group was down since before the cutoff, and within an hour of its return its calls move twice.
-- A group was down from the deletion of a bucket with open uploads until after the cutoff, and an audit ends before its leader has aborted them.
+The first version left four ways to an early time (KI-130 and KI-132). In each, data was somewhere that its time did not follow. The rule is now that **data carries its time, and files of an unknown age count as the oldest.**
+
+| Gap | Fix | Rejected |
+|---|---|---|
+| The cluster agreed that all audits had passed a time, and each disk then swept once more. A blob could be copied twice around those sweeps, and a sweep trusted stale back references. | The rule for repairs above. It replaced that last sweep. The time travels for each volume, so that the many copies of a large fleet do not keep lowering each other. | Withholding the report of each node that copies stops the time in a fleet where one always does. Asking the groups before a copy makes repairs depend on all of them. |
+| A pass trusted the source of a move for all of its calls, also for those that had only passed through it, from a group that had been down. | A call's row gets the time of its group when it first moves. | One inherited time for each group never rises while ranges keep moving; that of a row expires with it. Expiring calls by the wall clock lets wrong clocks apply a retry twice. |
+| An audit kept the parts of a deleted bucket's uploads, which a group that had been down had not aborted yet. | A reference says whether its bucket is closed. If the coordinators also lack that bucket, the audit waits. | Aborting before each raise of the generation fence misses a range that moves in between. |
+| A time of 0 meant both "new" and "unknown", and hid the times of the node's other parts. | A report has a second time, to which the stored time must fall. It is 0 for a rebuilt index and for a former directory. A replica without a time gives the cluster's time from the state copy on its own disk. | Falling for every replica that is new or closed would raise the alert at each restart. |
+
+The price is a false alarm after a damaged index: the time falls until that disk's audit, which then runs without pauses. The reports are a heartbeat old, so the time falls that much after an old disk has opened.
 
 ## Measurements
 

@@ -12,6 +12,7 @@ import dev.tessera.blob.store.BlobIndex;
 import dev.tessera.blob.store.BlobStore;
 import dev.tessera.blob.store.Compactor;
 import dev.tessera.blob.store.DiskSpace;
+import dev.tessera.blob.store.ErasureTracker;
 import dev.tessera.blob.store.Scrubber;
 import dev.tessera.blob.store.SegmentEraser;
 import dev.tessera.blob.store.VolumeState;
@@ -90,10 +91,12 @@ final class DiskService implements AutoCloseable {
             scheduler.createPool("read-large", LARGE_READ_THREAD_COUNT), MAX_READ_WAIT_MILLIS);
     indexPool = scheduler.createPool("delete", 2);
     missedWrites = new MissedWrites(peers);
+    ErasureTracker tracker = new ErasureTracker(store.getIndex(), System.currentTimeMillis());
     repair =
         new RepairService(
             peers,
             store,
+            tracker,
             shared.leases(),
             missedWrites,
             scheduler,
@@ -103,6 +106,7 @@ final class DiskService implements AutoCloseable {
         new VolumeReconciler(
             peers,
             store,
+            tracker,
             repair,
             shared.leases(),
             shared.bucketLister(),
@@ -120,6 +124,7 @@ final class DiskService implements AutoCloseable {
         new StoreErasure(
             peers,
             store,
+            tracker,
             reconciler,
             new SegmentEraser(store, compactor, settings.scrubBytesPerSecond(), metrics),
             shared.generation()::getCurrent,

@@ -71,7 +71,7 @@ record VolumeRouter(DiskSet disks, DiskSupervisor supervisor, Peers peers) {
                 volume.id() == volumeId
                     && volume.membershipVersion() == request.membershipVersion()
                     && assignment.isReadmitted(volume, peers.self()))) {
-      return completedFuture(new BatchPage(List.of(), List.of()));
+      return completedFuture(new BatchPage(List.of(), List.of(), 0));
     }
     return getService(volumeId, request.membershipVersion()).getRepair().listBatches(request);
   }

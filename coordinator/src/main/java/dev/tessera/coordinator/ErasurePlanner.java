@@ -15,11 +15,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the {@link ErasureState} from the nodes' reports. A node that is not live, or does not
- * know its time, keeps each time where it is.
+ * know its time, keeps each time from rising. The erased time falls to the lowest limit that any
+ * node reports.
  *
  * @param nowMillis the median of the nodes' wall clocks
  */
@@ -29,7 +31,8 @@ record ErasurePlanner(ClusterView view, ClusterState state, long nowMillis) {
 
   /** Nothing has been removed before a cluster forms. */
   StateChange planFormation(long deadlineMillis) {
-    return new StateChange.PutErasure(new ErasureState(deadlineMillis, 0, nowMillis, nowMillis));
+    return new StateChange.PutErasure(
+        new ErasureState(deadlineMillis, 0, nowMillis, nowMillis, nowMillis));
   }
 
   List<StateChange> planChanges(long deadlineMillis) {
@@ -52,7 +55,8 @@ record ErasurePlanner(ClusterView view, ClusterState state, long nowMillis) {
             Math.max(
                 discardFutureTime(current.auditedBeforeMillis()),
                 findMinTime(ErasureReport::auditedBeforeMillis)),
-            Math.max(erasedMillis, findMinTime(ErasureReport::erasedBeforeMillis)));
+            applyLimits(Math.max(erasedMillis, findMinTime(ErasureReport::erasedBeforeMillis))),
+            discardFutureTime(current.formationMillis()));
     return next.equals(state.map().erasure())
         ? List.of()
         : List.of(new StateChange.PutErasure(next));
@@ -73,12 +77,7 @@ record ErasurePlanner(ClusterView view, ClusterState state, long nowMillis) {
     if (erasure == null) {
       return null;
     }
-    // A node that has returned with an old disk knows that it is behind the cluster.
-    long erasedMillis =
-        listDiskNodes().stream()
-            .mapToLong(node -> getTime(node, ErasureReport::erasedBeforeMillis))
-            .filter(millis -> millis > 0)
-            .reduce(erasure.erasedBeforeMillis(), Math::min);
+    long erasedMillis = applyLimits(erasure.erasedBeforeMillis());
     long cutoffMillis = erasure.computeCutoffMillis(nowMillis);
     List<ErasureStatus.Holder> holders = new ArrayList<>();
     for (ObservedNode node :
@@ -121,6 +120,16 @@ record ErasurePlanner(ClusterView view, ClusterState state, long nowMillis) {
                 && !entry.getKey().equals(FormerBucketId.ANY_NAME))
         .flatMap(entry -> entry.getValue().stream())
         .anyMatch(former -> ResumedVersions.getWallClockMillis(former.baseVersion()) < millis);
+  }
+
+  private long applyLimits(long erasedMillis) {
+    long limitedMillis =
+        listDiskNodes().stream()
+            .filter(ObservedNode::isLive)
+            .flatMap(node -> Stream.ofNullable(node.report().erasure()))
+            .mapToLong(ErasureReport::limitMillis)
+            .reduce(erasedMillis, Math::min);
+    return Math.max(limitedMillis, discardFutureTime(state.map().getErasure().formationMillis()));
   }
 
   /** Returns 0 if any node's time is unknown, or if no node has one. */

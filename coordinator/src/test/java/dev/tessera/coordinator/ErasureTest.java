@@ -10,7 +10,6 @@ import dev.tessera.protocol.cluster.ErasureReport;
 import dev.tessera.protocol.cluster.ErasureStatus;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.StateDelta;
-import dev.tessera.rpc.ExpectedFailure;
 import dev.tessera.rpc.NodeRef;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -123,9 +122,6 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "KI-132: the unknown time of one part hides the time of an old disk",
-      message = "the reported erasure time")
   void fallsForAnOldDiskBesideANewReplica() {
     setClocks(140);
     reportDay(112);
@@ -139,6 +135,36 @@ class ErasureTest {
     assertThat(getErasure().erasedBeforeMillis())
         .as("the reported erasure time")
         .isEqualTo(103 * DAY_MILLIS);
+  }
+
+  @Test
+  void fallsToTheFormationForFilesOfAnUnknownAgeUntilTheirNodeHasErased() {
+    setClocks(140);
+    reportDay(112);
+    getErasure();
+
+    reports.put("storage1", new ErasureReport(0, 0, "rebuilt").withLimit(0));
+    assertThat(getErasure().erasedBeforeMillis()).isEqualTo(formationMillis);
+    assertThat(getErasure().holders())
+        .containsExactly(new ErasureStatus.Holder("storage1", "rebuilt"));
+    reports.put("storage1", new ErasureReport(0, 0, "offline"));
+    assertThat(getErasure().erasedBeforeMillis()).isEqualTo(formationMillis);
+    reportDay(112);
+    assertThat(getErasure().erasedBeforeMillis()).isEqualTo(112 * DAY_MILLIS);
+  }
+
+  @Test
+  void staysAtTheTimeOfAnOldDiskWhoseNodeStops() {
+    setClocks(140);
+    reportDay(112);
+    getErasure();
+    reports.put("storage1", new ErasureReport(103 * DAY_MILLIS, 103 * DAY_MILLIS, "old"));
+    getErasure();
+
+    cluster.killNode("storage1");
+    cluster.network.runFor(10_000);
+
+    assertThat(getErasure().erasedBeforeMillis()).isEqualTo(103 * DAY_MILLIS);
   }
 
   @Test

@@ -121,7 +121,7 @@ public final class CoordinatorNode extends NodeCommand {
     EmptyVoterReplacement.start(context, disk.raftHost(), node.getServer());
     CoordinatorClient coordinator = node.createCoordinatorClient(loop, disk.self());
     ReplicaComparisons.connectHost(disk.raftHost(), coordinator);
-    coordinator.reportErasure(new ErasureReporter(disk)::getReport);
+    coordinator.reportErasure(new ErasureReporter(disk, () -> 0)::getReport);
     coordinator.start();
     node.getLifecycle().addShutdownStep(disk::handOverGroups);
     node.getLifecycle().setReadiness(coordinator::isKeySetCurrent);

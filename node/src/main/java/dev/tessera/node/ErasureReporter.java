@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -22,7 +23,11 @@ final class ErasureReporter {
   /** The data of the node's earlier IDs, which only an operator deletes. */
   private final List<Path> formerDirectories;
 
-  ErasureReporter(Node.Disk disk) throws IOException {
+  private final LongSupplier storedMillis;
+
+  /** {@code storedMillis} returns the cluster's erased time that {@code disk} had at the start. */
+  ErasureReporter(Node.Disk disk, LongSupplier storedMillis) throws IOException {
+    this.storedMillis = storedMillis;
     replicas = disk.raftHost().getEraser();
     formerDirectories = FormerDirectories.listBeside(disk.dataDirectory());
   }
@@ -36,13 +41,17 @@ final class ErasureReporter {
     return Stream.of(
             formerDirectories.stream()
                 .filter(Files::exists)
-                .map(path -> ErasureReport.ofMetadata(0, "delete " + path)),
-            replicas.describeReplicas().stream()
-                .map(replica ->
-                    ErasureReport.ofMetadata(replica.erasedBeforeMillis(), replica.groupName())),
+                .map(path -> ErasureReport.ofMetadata(0, "delete " + path).withLimit(0)),
+            replicas.describeReplicas().stream().map(this::createReport),
             parts.stream().map(Supplier::get))
         .flatMap(Function.identity())
         .reduce(ErasureReport.NO_DATA, ErasureReport::merge);
+  }
+
+  /** A replica without a time of its own is as clean as the cluster was when its disk last ran. */
+  private ErasureReport createReport(HostEraser.ReplicaStatus replica) {
+    return ErasureReport.ofMetadata(replica.erasedBeforeMillis(), replica.groupName())
+        .withLimit(replica.limitMillis() == 0 ? storedMillis.getAsLong() : replica.limitMillis());
   }
 
   static List<TaskStatus> describeTasks(JraftHost raftHost) {

@@ -6,12 +6,14 @@ import dev.tessera.coordinator.RecordFile;
 import dev.tessera.coordinator.client.RecordStore;
 import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.cluster.ErasureReport;
+import dev.tessera.protocol.cluster.ErasureState;
 import dev.tessera.protocol.cluster.StateChange;
 import dev.tessera.protocol.cluster.StateDelta;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +27,8 @@ final class StateCopyEraser implements RecordStore<StateDelta> {
   private final RecordFile<StateDelta> published;
   private final Path recoveryFile;
   private volatile long erasedBeforeMillis;
+  private volatile long initialClusterMillis;
+  private volatile boolean hasWritten;
 
   StateCopyEraser(Path publishedFile, Path recoveryFile) {
     published = new RecordFile<>(publishedFile, StateDelta.class);
@@ -35,28 +39,41 @@ final class StateCopyEraser implements RecordStore<StateDelta> {
     return ErasureReport.ofMetadata(erasedBeforeMillis, "cluster-state");
   }
 
+  /** Returns the cluster's erased time in the copy from before the start, or 0. */
+  long getInitialClusterMillis() {
+    return initialClusterMillis;
+  }
+
   @Override
   public Optional<StateDelta> read() {
     Optional<StateDelta> snapshot = published.read();
+    if (!hasWritten) {
+      initialClusterMillis =
+          snapshot.map(copy -> findErasure(copy).erasedBeforeMillis()).orElse(0L);
+    }
     snapshot.ifPresent(this::deleteOlderCopies);
     return snapshot;
   }
 
   @Override
   public void write(StateDelta snapshot) {
+    hasWritten = true;
     published.write(snapshot);
     deleteOlderCopies(snapshot);
   }
 
+  private static ErasureState findErasure(StateDelta snapshot) {
+    return snapshot.changes().stream()
+        .flatMap(change ->
+            change instanceof StateChange.PutErasure put
+                ? Stream.of(put.erasure())
+                : Stream.empty())
+        .findFirst()
+        .orElse(ErasureState.INITIAL);
+  }
+
   private void deleteOlderCopies(StateDelta snapshot) {
-    long cleanedMillis =
-        snapshot.changes().stream()
-            .mapToLong(change ->
-                change instanceof StateChange.PutErasure put
-                    ? put.erasure().cleanedBeforeMillis()
-                    : 0)
-            .max()
-            .orElse(0);
+    long cleanedMillis = findErasure(snapshot).cleanedBeforeMillis();
     if (cleanedMillis == erasedBeforeMillis) {
       return;
     }

@@ -142,7 +142,8 @@ public final class StorageNode extends NodeCommand {
     node.followWireVersion(coordinator.getMap());
     coordinator.setStartedWithGroups(!disk.raftHost().listGroups().isEmpty());
 
-    ErasureReporter erasure = new ErasureReporter(disk);
+    ErasureReporter erasure =
+        new ErasureReporter(disk, stateFiles.eraser()::getInitialClusterMillis);
     erasure.addPart(stateFiles.eraser()::getReport);
     coordinator.reportErasure(erasure::getReport);
     TaskService tasks = new TaskService(disk.raftHost());

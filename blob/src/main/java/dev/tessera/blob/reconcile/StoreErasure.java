@@ -7,6 +7,7 @@ import dev.tessera.blob.store.BlobIndex;
 import dev.tessera.blob.store.BlobStore;
 import dev.tessera.blob.store.ErasureProgress;
 import dev.tessera.blob.store.ErasureProgress.Audit;
+import dev.tessera.blob.store.ErasureTracker;
 import dev.tessera.blob.store.SegmentEraser;
 import dev.tessera.blob.store.VolumeState;
 import dev.tessera.disk.FormerDirectories;
@@ -21,7 +22,6 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.IntSupplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +33,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Each pass of the {@link SegmentEraser} removes the bytes of the deleted ones.
  * </ul>
  *
- * <p>A repair can copy a missed blob from a store whose audit has not reached it. So a time counts
- * as erased only after the audits of all stores, then an orphan sweep here, and then a pass.
+ * <p>A repair can copy a missed blob behind the audit. {@link ErasureTracker} accounts for that.
  */
 public final class StoreErasure {
   private static final long POLL_MILLIS = 2_000;
@@ -56,7 +55,7 @@ public final class StoreErasure {
   private final IntSupplier uploadGeneration;
   private final InstantSource wallClock;
   private final Path nodeDirectory;
-  private volatile ErasureProgress progress;
+  private final ErasureTracker tracker;
 
   /** Null until the first step. */
   private volatile @Nullable List<Path> formerDirectories;
@@ -67,6 +66,7 @@ public final class StoreErasure {
   public StoreErasure(
       Peers peers,
       BlobStore store,
+      ErasureTracker tracker,
       VolumeReconciler reconciler,
       SegmentEraser eraser,
       IntSupplier uploadGeneration,
@@ -78,13 +78,13 @@ public final class StoreErasure {
     this.eraser = eraser;
     this.uploadGeneration = uploadGeneration;
     this.wallClock = wallClock;
-    progress = ErasureProgress.readFrom(index);
+    this.tracker = tracker;
   }
 
   public void start(BackgroundScheduler scheduler) {
     scheduler
         .scheduleTask("erase-audit", POLL_MILLIS, POLL_MILLIS, this::auditBlobs)
-        .reportBacklog("volumes", () -> listRemainingSpans(progress.audit()).size());
+        .reportBacklog("volumes", () -> listRemainingSpans(tracker.getProgress().audit()).size());
     scheduler
         .scheduleTask("erase-segments", POLL_MILLIS, POLL_MILLIS, this::eraseSegments)
         .reportBacklog("segments", eraser::getRemainingCount)
@@ -93,14 +93,13 @@ public final class StoreErasure {
 
   /** Thread-safe, and does not touch the disk. */
   public ErasureReport getReport(String part) {
-    ErasureProgress current = progress;
+    ErasureProgress progress = tracker.getProgress();
     List<Path> former = formerDirectories;
-    return former != null && former.isEmpty()
-        ? new ErasureReport(current.auditedBeforeMillis(), current.erasedBeforeMillis(), part)
-        : new ErasureReport(
-            current.auditedBeforeMillis(),
-            0,
-            former == null ? part : "delete " + former.getFirst());
+    long auditedMillis = progress.auditedBeforeMillis();
+    long erasedMillis = progress.erasedBeforeMillis();
+    return former == null || former.isEmpty()
+        ? new ErasureReport(auditedMillis, former == null ? 0 : erasedMillis, part, erasedMillis)
+        : new ErasureReport(auditedMillis, 0, "delete " + former.getFirst(), 0);
   }
 
   private void auditBlobs() throws InterruptedException {
@@ -108,16 +107,18 @@ public final class StoreErasure {
     if (cluster == null) {
       return;
     }
+    tracker.saveInitialProgress();
+    ErasureProgress progress = tracker.getProgress();
     long startMillis =
         findDueMillis(cluster.computeAuditPeriodMillis(), progress.auditedBeforeMillis(), cluster);
     if (progress.audit() == null && startMillis > 0) {
       // The last generation may not have been stored before a restart.
       Audit audit = new Audit(startMillis, uploadGeneration.getAsInt() + 2, BatchKey.MIN);
-      updateProgress(current -> current.withAudit(current.auditedBeforeMillis(), audit));
+      tracker.updateProgress(current -> current.withAudit(current.auditedBeforeMillis(), audit));
     }
-    for (Audit audit = progress.audit();
+    for (Audit audit = tracker.getProgress().audit();
         audit != null && isChunkDue(cluster);
-        audit = progress.audit()) {
+        audit = tracker.getProgress().audit()) {
       nextAttemptMillis =
           peers.getMillis()
               + Math.min(MAX_RETRY_MILLIS, cluster.computePeriodMillis() / RETRIES_PER_PERIOD);
@@ -130,7 +131,8 @@ public final class StoreErasure {
 
   private boolean isChunkDue(ErasureState cluster) {
     boolean isBehind =
-        cluster.auditedBeforeMillis() < cluster.computeCutoffMillis(wallClock.millis());
+        Math.min(cluster.auditedBeforeMillis(), tracker.getProgress().auditedBeforeMillis())
+            < cluster.computeCutoffMillis(wallClock.millis());
     return peers.getMillis() >= nextAttemptMillis
         && (isBehind || peers.getMillis() >= nextChunkMillis);
   }
@@ -147,10 +149,11 @@ public final class StoreErasure {
       next = chunk.next();
     }
     if (next == null) {
-      updateProgress(current -> current.withAudit(audit.startMillis(), null));
+      tracker.updateProgress(current -> current.withAudit(audit.startMillis(), null));
     } else {
       Audit continued = new Audit(audit.startMillis(), audit.endGeneration(), BatchKey.of(next));
-      updateProgress(current -> current.withAudit(current.auditedBeforeMillis(), continued));
+      tracker.updateProgress(
+          current -> current.withAudit(current.auditedBeforeMillis(), continued));
       long blobCount = index.listVolumes().stream().mapToLong(VolumeState::blobCount).sum();
       long chunkCount = 1 + blobCount / ReferenceRpc.MAX_PAGE_BLOB_COUNT;
       nextChunkMillis =
@@ -182,17 +185,18 @@ public final class StoreErasure {
     if (!List.of().equals(formerDirectories)) {
       formerDirectories = listFormerDirectories();
     }
-    long sweptMillis = Math.min(reconciler.getSweptAuditMillis(), progress.auditedBeforeMillis());
+    // Beyond the slowest audit, each copy from its store would undo the pass.
+    long cleanMillis = Math.min(tracker.startPass(), cluster.auditedBeforeMillis());
+    ErasureProgress progress = tracker.getProgress();
     long erasedMillis =
         progress.erasedBeforeMillis() > wallClock.millis() ? 0 : progress.erasedBeforeMillis();
-    boolean hasNewAudit = sweptMillis > Math.max(erasedMillis, cluster.erasedBeforeMillis());
+    boolean hasNewAudit = cleanMillis > Math.max(erasedMillis, cluster.erasedBeforeMillis());
     // Without new audits, as while a node is down, the passes continue by the clock.
     if (hasNewAudit
         || findDueMillis(cluster.computePeriodMillis(), progress.passMillis(), cluster) > 0) {
       long startMillis = wallClock.millis();
       eraser.eraseSegments();
-      updateProgress(
-          current -> current.withPass(startMillis, hasNewAudit ? sweptMillis : erasedMillis));
+      tracker.finishPass(startMillis, hasNewAudit ? cleanMillis : erasedMillis);
     }
   }
 
@@ -215,13 +219,5 @@ public final class StoreErasure {
             || lastMillis > nowMillis
         ? startMillis
         : 0;
-  }
-
-  private synchronized void updateProgress(UnaryOperator<ErasureProgress> change) {
-    ErasureProgress next = change.apply(progress);
-    next.saveTo(index);
-    // A report must not get ahead of the tombstones that survive a power loss.
-    index.syncUpdates();
-    progress = next;
   }
 }

@@ -5,6 +5,7 @@ import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.reference.BlockedSnapshots;
 import dev.tessera.blob.reference.BucketLister;
+import dev.tessera.blob.reference.BucketLookup;
 import dev.tessera.blob.reference.GroupReplicas;
 import dev.tessera.blob.reference.ReferenceIndex;
 import dev.tessera.blob.reference.ReferenceSource;
@@ -17,6 +18,7 @@ import dev.tessera.blob.store.BlobIndex;
 import dev.tessera.blob.store.BlobState;
 import dev.tessera.blob.store.BlobStore;
 import dev.tessera.blob.store.CorruptRecords;
+import dev.tessera.blob.store.ErasureTracker;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.blob.BlobSpan;
@@ -74,7 +76,9 @@ public final class VolumeReconciler {
   private final Peers peers;
   private final BlobStore store;
   private final BlobIndex index;
+  private final ErasureTracker erasure;
   private final RepairService repair;
+  private final BucketLister bucketLister;
   private final BlockedSnapshots blockedSnapshots;
   private final BlobResolver resolver;
   private final VolumeChecks checks;
@@ -89,11 +93,10 @@ public final class VolumeReconciler {
   /** {@link CorruptRecords#getLossCount} before the last complete check of the lost records. */
   private long checkedLossCount = NO_LOSS_COUNT;
 
-  private volatile long sweptAuditMillis;
-
   public VolumeReconciler(
       Peers peers,
       BlobStore store,
+      ErasureTracker erasure,
       RepairService repair,
       Leases leases,
       BucketLister bucketLister,
@@ -101,7 +104,9 @@ public final class VolumeReconciler {
       MeterRegistry metrics) {
     this.peers = peers;
     this.store = store;
+    this.erasure = erasure;
     this.repair = repair;
+    this.bucketLister = bucketLister;
     this.blockedSnapshots = blockedSnapshots;
     index = store.getIndex();
     resolver = new BlobResolver(new StoredReplica(store, repair, leases), bucketLister);
@@ -281,27 +286,23 @@ public final class VolumeReconciler {
   private void sweepOrphans() throws InterruptedException {
     long startMillis = peers.getMillis();
     ClusterMap map = peers.getMap();
-    List<Volume> volumes = listVolumes(map);
+    List<Integer> volumeIds = listVolumes(map).stream().map(Volume::id).sorted().toList();
+    erasure.startSweep();
     ReferenceIndex source =
-        volumes.isEmpty() || map.groups().isEmpty()
+        volumeIds.isEmpty() || map.groups().isEmpty()
             ? null
             : ReferenceIndex.openIfComplete(new GroupReplicas(peers, BlockedSnapshots.NONE));
     if (source == null) {
-      sweptAuditMillis =
-          volumes.isEmpty() ? map.getErasure().auditedBeforeMillis() : sweptAuditMillis;
       return;
     }
     OrphanSweep.resetWatermarksAfterRecovery(index, map.computeRecoveryHash());
-    OrphanSweep sweep = new OrphanSweep(index, source, this::resolveOrphans);
+    OrphanSweep sweep = new OrphanSweep(index, source, bucketLister, this::resolveOrphans);
     try {
-      sweep.sweepVolumes(
-          volumes.stream().map(Volume::id).sorted().toList(), source.getFencedGeneration());
+      sweep.sweepVolumes(volumeIds, source.getFencedGeneration(), erasure::hasCopies);
     } finally {
       referenceCounter.increment((double) sweep.getReferenceCount());
     }
-    if (!sweep.hasUndecidedBlobs()) {
-      sweptAuditMillis = map.getErasure().auditedBeforeMillis();
-    }
+    erasure.finishSweep(volumeIds.stream().filter(id -> !sweep.hasUndecidedBlobs(id)).toList());
     purgeTombstones(source.getFencedGeneration());
     roundCounter.increment();
     LOG.info(
@@ -333,13 +334,6 @@ public final class VolumeReconciler {
   }
 
   /**
-   * Returns {@link ErasureState#auditedBeforeMillis} as of the start of the last complete sweep.
-   */
-  long getSweptAuditMillis() {
-    return sweptAuditMillis;
-  }
-
-  /**
    * Deletes the garbage in the first chunk of {@code spans}, and returns that. Returns null while a
    * group accepts references below {@code endGeneration}. Thread-safe.
    */
@@ -352,7 +346,17 @@ public final class VolumeReconciler {
     }
     IndexChunk chunk = IndexChunk.read(index, spans, source.getMaxBlobCount());
     source.visitVerifiedReferences(
-        chunk.spans(), page -> page.forEach(found -> chunk.storedBlobs().remove(found.blob())));
+        chunk.spans(),
+        page -> {
+          List<BlobRef> parts = BucketLookup.findUnabortedParts(bucketLister, page);
+          if (!parts.isEmpty()) {
+            throw new RpcException(
+                RpcException.Code.UNAVAILABLE,
+                "The upload of blob=%s in a deleted bucket has not been aborted yet"
+                    .formatted(parts.getFirst()));
+          }
+          page.forEach(found -> chunk.storedBlobs().remove(found.blob()));
+        });
     List<BlobRef> undecided = resolveOrRetry(source, resolveOrRetry(source, chunk.storedBlobs()));
     if (!undecided.isEmpty()) {
       throw new RpcException(
@@ -364,7 +368,7 @@ public final class VolumeReconciler {
 
   /** See {@link VolumeSweeper}. Thread-safe. */
   public void deleteGarbage(Set<Integer> volumeIds) throws InterruptedException {
-    new OrphanSweep(index, openSource(), this::resolveOrphans)
+    new OrphanSweep(index, openSource(), bucketLister, this::resolveOrphans)
         .deleteGarbage(volumeIds.stream().sorted().toList());
   }
 

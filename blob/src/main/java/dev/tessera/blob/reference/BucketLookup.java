@@ -1,7 +1,10 @@
 package dev.tessera.blob.reference;
 
+import dev.tessera.protocol.blob.BlobRef;
+import dev.tessera.protocol.metadata.ReferenceRpc.Reference;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +22,20 @@ import org.slf4j.LoggerFactory;
 public record BucketLookup(Set<Long> unregisteredIds, boolean hasFailed) {
   private static final long LOOKUP_TIMEOUT_MILLIS = 10_000;
   private static final Logger LOG = LoggerFactory.getLogger(BucketLookup.class);
+
+  /**
+   * Returns the blobs of {@code references} that may be parts in a deleted bucket, whose group has
+   * yet to abort their uploads. Blocks.
+   */
+  public static List<BlobRef> findUnabortedParts(BucketLister lister, List<Reference> references)
+      throws InterruptedException {
+    List<Reference> closed = references.stream().filter(Reference::isBucketClosed).toList();
+    BucketLookup lookup = lookUpBuckets(lister, closed.stream().map(Reference::bucketId).toList());
+    return closed.stream()
+        .filter(found -> lookup.hasFailed || lookup.unregisteredIds.contains(found.bucketId()))
+        .map(Reference::blob)
+        .toList();
+  }
 
   /** Call it after reading the rows, because an earlier list can lack a new bucket. Blocks. */
   public static BucketLookup lookUpBuckets(BucketLister lister, Collection<Long> bucketIds)

@@ -32,6 +32,7 @@ public final class RepairRpc {
    * The intact {@code blobs} of {@code sender}, which {@code membershipVersion} excludes.
    *
    * @param referencedBlobs those of them whose tombstones a scan of the metadata has refuted
+   * @param cleanBeforeMillis see {@link BatchPage#cleanBeforeMillis}
    */
   public record BlobOffer(
       int nodeId,
@@ -39,7 +40,8 @@ public final class RepairRpc {
       int volumeId,
       int membershipVersion,
       List<BlobRef> blobs,
-      List<BlobRef> referencedBlobs) {}
+      List<BlobRef> referencedBlobs,
+      long cleanBeforeMillis) {}
 
   /**
    * The offered blobs without an intact record.
@@ -62,8 +64,10 @@ public final class RepairRpc {
    * Batches in key order. Empty at the end of the requested range.
    *
    * @param retainedBlobs their deleted blobs that downloads still need
+   * @param cleanBeforeMillis none of the live blobs was removed before it; 0 before wire version 4
    */
-  public record BatchPage(List<BatchSummary> batches, List<BlobRef> retainedBlobs) {}
+  public record BatchPage(
+      List<BatchSummary> batches, List<BlobRef> retainedBlobs, long cleanBeforeMillis) {}
 
   /** The volumes in which {@code nodeId} should compare itself with {@code senderId}. */
   public record SyncRequest(int nodeId, int senderId, List<VolumeSuffix> volumes) {}

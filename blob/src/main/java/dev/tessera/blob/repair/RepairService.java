@@ -4,6 +4,7 @@ import dev.tessera.blob.node.BackgroundScheduler;
 import dev.tessera.blob.node.Leases;
 import dev.tessera.blob.node.Peers;
 import dev.tessera.blob.store.BlobStore;
+import dev.tessera.blob.store.ErasureTracker;
 import dev.tessera.blob.store.SegmentChecker;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.blob.BlobRpc;
@@ -49,6 +50,7 @@ public final class RepairService {
   public RepairService(
       Peers peers,
       BlobStore store,
+      ErasureTracker erasure,
       Leases leases,
       MissedWrites missedWrites,
       BackgroundScheduler scheduler,
@@ -66,11 +68,12 @@ public final class RepairService {
     conflicts = new TombstoneConflicts(store.getIndex(), peers.ownership()::countDisks);
     copyFinder = new CopyFinder(peers, store, schedule);
     synchronizer =
-        new VolumeSynchronizer(peers, store.getIndex(), leases, copier, conflicts, metrics);
+        new VolumeSynchronizer(
+            peers, store.getIndex(), leases, copier, erasure, conflicts, metrics);
     repairer =
         new CorruptionRepairer(peers, store, conflicts, schedule, copier, danglingReferences);
     checker = new SegmentChecker(store);
-    handover = new VolumeHandover(peers, store, checker, copier, conflicts);
+    handover = new VolumeHandover(peers, store, checker, copier, erasure, conflicts);
     follower = new MembershipFollower(peers, store.getIndex(), leases, schedule, missedWrites);
     metrics.gauge("tessera.blob.pending.syncs", schedule, SyncSchedule::getPassCount);
     metrics.gauge("tessera.blob.corrupt.blobs", this, RepairService::countCorruptBlobs);

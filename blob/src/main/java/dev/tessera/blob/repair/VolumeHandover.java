@@ -7,6 +7,7 @@ import dev.tessera.blob.store.BatchKey;
 import dev.tessera.blob.store.BatchSummary;
 import dev.tessera.blob.store.BlobLocation;
 import dev.tessera.blob.store.BlobStore;
+import dev.tessera.blob.store.ErasureTracker;
 import dev.tessera.blob.store.SegmentChecker;
 import dev.tessera.blob.store.VolumeState;
 import dev.tessera.protocol.blob.BlobRange;
@@ -14,6 +15,7 @@ import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.protocol.blob.BlobReport.VolumeReport;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.ErasureState;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
@@ -49,6 +51,7 @@ final class VolumeHandover {
   private final BlobStore store;
   private final SegmentChecker checker;
   private final BlobCopier copier;
+  private final ErasureTracker erasure;
   private final TombstoneConflicts conflicts;
   private final Map<Integer, Long> retryMillisByVolumeId = new HashMap<>();
 
@@ -65,12 +68,14 @@ final class VolumeHandover {
       BlobStore store,
       SegmentChecker checker,
       BlobCopier copier,
+      ErasureTracker erasure,
       TombstoneConflicts conflicts) {
     this.conflicts = conflicts;
     this.peers = peers;
     this.store = store;
     this.checker = checker;
     this.copier = copier;
+    this.erasure = erasure;
   }
 
   /** Returns the removed volumes whose handover has not ended. Thread-safe. */
@@ -122,6 +127,8 @@ final class VolumeHandover {
     boolean confirmed = true;
     BatchKey start = new BatchKey(volume.id(), 0, 0);
     while (!receivers.isEmpty()) {
+      // A removed volume gains no blob, so its time cannot fall after this.
+      long cleanMillis = erasure.computeCleanMillis(volume.id());
       List<BatchSummary> batches = store.getIndex().listBatches(start, BATCHES_PER_PAGE);
       if (batches.isEmpty()) {
         return confirmed && store.getIndex().resetEmptyVolume(state);
@@ -131,7 +138,7 @@ final class VolumeHandover {
       blobs.removeAll(findUnreadableBlobs(blobs));
       Set<BlobRef> deletedBlobs = new HashSet<>();
       for (NodeRef receiver : List.copyOf(receivers)) {
-        if (!blobs.isEmpty() && !confirmBlobs(receiver, volume, blobs, deletedBlobs)) {
+        if (!blobs.isEmpty() && !confirmBlobs(receiver, volume, blobs, cleanMillis, deletedBlobs)) {
           receivers.remove(receiver);
           confirmed = false;
         }
@@ -166,7 +173,11 @@ final class VolumeHandover {
    * in key order. Adds those with a tombstone to {@code deletedBlobs}.
    */
   private boolean confirmBlobs(
-      NodeRef receiver, Volume volume, List<BlobRef> blobs, Set<BlobRef> deletedBlobs)
+      NodeRef receiver,
+      Volume volume,
+      List<BlobRef> blobs,
+      long cleanMillis,
+      Set<BlobRef> deletedBlobs)
       throws InterruptedException {
     if (peers.client().getFailureDetector().isSuspected(receiver.address())) {
       return false;
@@ -177,7 +188,7 @@ final class VolumeHandover {
         unsweptVolumeIds.add(volume.id());
         return false;
       }
-      return offerBlobs(receiver, volume, blobs, deletedBlobs);
+      return offerBlobs(receiver, volume, blobs, cleanMillis, deletedBlobs);
     } catch (RpcException failure) {
       LOG.debug(
           "Cannot confirm volumeId={} at node={}: {}", volume.id(), receiver, failure.getMessage());
@@ -209,7 +220,11 @@ final class VolumeHandover {
    * but blobs with a tombstone. Adds those to {@code deletedBlobs}.
    */
   private boolean offerBlobs(
-      NodeRef receiver, Volume volume, List<BlobRef> blobs, Set<BlobRef> deletedBlobs)
+      NodeRef receiver,
+      Volume volume,
+      List<BlobRef> blobs,
+      long cleanMillis,
+      Set<BlobRef> deletedBlobs)
       throws InterruptedException {
     BlobOffer offer =
         new BlobOffer(
@@ -218,7 +233,8 @@ final class VolumeHandover {
             volume.id(),
             volume.membershipVersion(),
             blobs,
-            deletedBlobs.stream().filter(conflicts::isReferenced).toList());
+            deletedBlobs.stream().filter(conflicts::isReferenced).toList(),
+            peers.getMap().allowsWireVersion(ErasureState.WIRE_VERSION) ? cleanMillis : 0);
     int missingCount = Integer.MAX_VALUE;
     int previousCount;
     do {
@@ -254,7 +270,7 @@ final class VolumeHandover {
           copiedBlobs.size(),
           offer.volumeId(),
           offer.sender());
-      try {
+      try (var _ = erasure.startCopy(offer.volumeId(), offer.cleanBeforeMillis())) {
         copier.copyBlobs(offer.sender(), copiedBlobs, replacedLocations);
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();

@@ -12,6 +12,7 @@ import dev.tessera.blob.store.BatchKey;
 import dev.tessera.blob.store.BatchSummary;
 import dev.tessera.blob.store.BlobIndex;
 import dev.tessera.blob.store.DigestPage;
+import dev.tessera.blob.store.ErasureTracker;
 import dev.tessera.protocol.blob.BlobRef;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcException;
@@ -43,6 +44,7 @@ final class VolumeSynchronizer {
   private final BlobIndex index;
   private final Leases leases;
   private final BlobCopier copier;
+  private final ErasureTracker erasure;
   private final TombstoneConflicts conflicts;
   private final Counter listedCounter;
 
@@ -54,12 +56,14 @@ final class VolumeSynchronizer {
       BlobIndex index,
       Leases leases,
       BlobCopier copier,
+      ErasureTracker erasure,
       TombstoneConflicts conflicts,
       MeterRegistry metrics) {
     this.peers = peers;
     this.index = index;
     this.leases = leases;
     this.copier = copier;
+    this.erasure = erasure;
     this.conflicts = conflicts;
     listedCounter = metrics.counter("tessera.blob.listed.rows");
   }
@@ -73,6 +77,7 @@ final class VolumeSynchronizer {
       index.syncUpdates();
       durableVersionsByVolumeId.merge(volumeId, request.membershipVersion(), Math::max);
     }
+    long cleanMillis = erasure.computeCleanMillis(volumeId);
     List<BatchSummary> batches =
         index
             .getDigests()
@@ -94,7 +99,9 @@ final class VolumeSynchronizer {
     batches.stream()
         .filter(batch -> batch.deletedSlots() != 0 && leases.isRetained(batch.key()))
         .forEach(batch -> retainedBlobs.addAll(index.listDeferredBlobs(batch.key())));
-    return new BatchPage(batches, retainedBlobs);
+    // The time may have risen or fallen during the scan. Only wire version 4 sends digests.
+    cleanMillis = Math.min(cleanMillis, erasure.computeCleanMillis(volumeId));
+    return new BatchPage(batches, retainedBlobs, request.digests() == null ? 0 : cleanMillis);
   }
 
   Outcome runPass(Pass pass) throws InterruptedException {
@@ -109,7 +116,7 @@ final class VolumeSynchronizer {
         ListBatches request =
             new ListBatches(pass.peer().id(), pass.volume().membershipVersion(), start, digests);
         BatchPage page = peers.callNode(pass.peer(), RepairRpc.LIST_BATCHES, request);
-        complete &= mergeBatches(pass.peer(), page.batches());
+        complete &= mergeBatches(pass, page);
         copyRetainedBlobs(pass.peer(), page.retainedBlobs());
         start = requireNonNullElse(digests, DigestPage.EMPTY).findNextStart(page.batches());
       }
@@ -131,8 +138,8 @@ final class VolumeSynchronizer {
         Map.of());
   }
 
-  private boolean mergeBatches(NodeRef peer, List<BatchSummary> batches)
-      throws InterruptedException {
+  private boolean mergeBatches(Pass pass, BatchPage page) throws InterruptedException {
+    List<BatchSummary> batches = page.batches();
     Map<BatchKey, Long> newTombstones = new HashMap<>();
     List<BlobRef> absentBlobs = new ArrayList<>();
     Iterator<BatchSummary> localBatches =
@@ -147,6 +154,11 @@ final class VolumeSynchronizer {
           .forEach(absentBlobs::add);
     }
     index.deleteAbsentSlots(newTombstones).forEach(conflicts::addSlots);
-    return copier.copyBlobs(peer, absentBlobs, Map.of()).isComplete();
+    if (absentBlobs.isEmpty()) {
+      return true;
+    }
+    try (var _ = erasure.startCopy(pass.volume().id(), page.cleanBeforeMillis())) {
+      return copier.copyBlobs(pass.peer(), absentBlobs, Map.of()).isComplete();
+    }
   }
 }

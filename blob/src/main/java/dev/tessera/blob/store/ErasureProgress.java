@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record ErasureProgress(
     long auditedBeforeMillis, @Nullable Audit audit, long passMillis, long erasedBeforeMillis) {
-  private static final ErasureProgress NONE = new ErasureProgress(0, null, 0, 0);
   private static final Codec<ErasureProgress> CODEC = Codec.of(ErasureProgress.class);
 
   /**
@@ -24,15 +23,15 @@ public record ErasureProgress(
    */
   public record Audit(long startMillis, int endGeneration, BatchKey nextKey) {}
 
-  public static ErasureProgress readFrom(BlobIndex index) {
+  static @Nullable ErasureProgress readFrom(BlobIndex index) {
     byte[] value = index.readValue(new byte[] {IndexKeys.ERASURE});
-    return value == null ? NONE : CODEC.decode(value);
+    return value == null ? null : CODEC.decode(value);
   }
 
   /**
    * The row follows the index's earlier updates, so it survives a crash only together with them.
    */
-  public void saveTo(BlobIndex index) {
+  void saveTo(BlobIndex index) {
     IndexDatabase.Change change =
         new IndexDatabase.Change(new byte[] {IndexKeys.ERASURE}, CODEC.encode(this));
     index.applyUpdate(update -> update.otherChanges.add(change));
@@ -42,7 +41,7 @@ public record ErasureProgress(
     return new ErasureProgress(newAuditedMillis, newAudit, passMillis, erasedBeforeMillis);
   }
 
-  public ErasureProgress withPass(long newPassMillis, long newErasedMillis) {
+  ErasureProgress withPass(long newPassMillis, long newErasedMillis) {
     return new ErasureProgress(auditedBeforeMillis, audit, newPassMillis, newErasedMillis);
   }
 }

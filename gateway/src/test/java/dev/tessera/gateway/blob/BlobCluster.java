@@ -14,6 +14,7 @@ import dev.tessera.protocol.blob.BlobRpc.ReadBlobs;
 import dev.tessera.protocol.blob.BlobRpc.ReadResult;
 import dev.tessera.protocol.blob.BlobRpc.ReadStatus;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.ErasureState;
 import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.ResumedVersions;
@@ -74,6 +75,7 @@ final class BlobCluster implements AutoCloseable {
   private final Set<Integer> downNodeIds = new HashSet<>();
   private List<GroupPlacement> groups = List.of();
   private int wireVersion = WireVersions.SUPPORTED.max();
+  private ErasureState erasure;
   private volatile ClusterMap map = ClusterMap.EMPTY;
   private volatile boolean isMapHidden;
 
@@ -185,6 +187,11 @@ final class BlobCluster implements AutoCloseable {
     publishMap();
   }
 
+  void setErasure(ErasureState newErasure) {
+    erasure = newErasure;
+    publishMap();
+  }
+
   /** Gives the nodes no map until the next change. */
   void hideMap() {
     isMapHidden = true;
@@ -206,7 +213,13 @@ final class BlobCluster implements AutoCloseable {
             .toList();
     map =
         new ClusterMap(
-            map.version() + 1, infos, groups, List.copyOf(volumes.values()), wireVersion);
+            map.version() + 1,
+            infos,
+            groups,
+            List.copyOf(volumes.values()),
+            wireVersion,
+            erasure,
+            0);
   }
 
   NettyRpcServer listen(String address) throws IOException {

@@ -53,6 +53,8 @@ final class FakeGroup {
   /** Further references, which unlike the others have an owner in the scanned page. */
   final Map<BlobRef, Long> bucketIdsByReference = new ConcurrentHashMap<>();
 
+  final Set<Long> closedBucketIds = ConcurrentHashMap.newKeySet();
+
   final AtomicInteger minGeneration = new AtomicInteger();
   final AtomicInteger failedScanCount = new AtomicInteger();
 
@@ -198,8 +200,10 @@ final class FakeGroup {
     if (!isEmpty && hasCompleteBackReferences) {
       scanPage(new KeyRange(BOUNDARY, ObjectKey.MAX), isLeader).blobs().stream()
           .filter(isRequested)
-          .forEach(
-              blob -> found.add(new Reference(blob, bucketIdsByReference.getOrDefault(blob, 0L))));
+          .forEach(blob -> {
+            long bucketId = bucketIdsByReference.getOrDefault(blob, 0L);
+            found.add(new Reference(blob, bucketId, closedBucketIds.contains(bucketId)));
+          });
     }
     return new ReferencePage(
         hasCompleteBackReferences, epoch, fence, List.of(ownedRange), found, null);

@@ -12,6 +12,7 @@ import dev.tessera.disk.DurableFiles;
 import dev.tessera.protocol.blob.BlobReport;
 import dev.tessera.protocol.blob.LocalBlobs;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.ErasureReport;
 import dev.tessera.rpc.NodeRef;
 import dev.tessera.rpc.RpcMethod;
 import dev.tessera.rpc.RpcServer;
@@ -135,6 +136,10 @@ final class FaultyNode {
 
   BlobReport getReport() {
     return service.getReport();
+  }
+
+  ErasureReport getErasureReport() {
+    return service.getErasureReport();
   }
 
   long countLostBlobs() {

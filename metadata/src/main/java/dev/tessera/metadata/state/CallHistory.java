@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,7 +42,7 @@ public final class CallHistory {
   private static final int PAGE_ROW_COUNT = 4_096;
   private static final Codec<Call> CODEC = Codec.of(Call.class);
   private static final Codec<Long> EXPIRY_CODEC = Codec.of(Long.class);
-  private static final Call NO_CALL = new Call(0, 0, List.of(), null);
+  private static final Call NO_CALL = new Call(0, 0, List.of(), null, 0);
 
   /** The call hash of the row with a key's {@code deletedDates}. */
   private static final long DELETED_DATES_HASH = 0;
@@ -54,12 +55,15 @@ public final class CallHistory {
    * @param mutations the last content, and the last rejections. Under a reused ID, those of several
    *     calls.
    * @param deletedDates the dates of the key's last deleted object, or null
+   * @param originMillis 0 in the group that wrote the row. A range move sets it to that group's
+   *     {@link ErasureRow#readCallOrigin}, and further moves keep it.
    */
   record Call(
       long expiryMillis,
       int finalAttemptNumber,
       List<AppliedMutation> mutations,
-      @Nullable DateRange deletedDates) {}
+      @Nullable DateRange deletedDates,
+      long originMillis) {}
 
   /**
    * A mutation whose result was {@code OK}, unless it has a {@code rejection}.
@@ -358,7 +362,7 @@ public final class CallHistory {
   void putDeletedDates(ObjectKey key, DateRange dates) {
     changedCalls.put(
         RowKeys.getCallRow(key, DELETED_DATES_HASH),
-        new Call(clockMillis + Invocation.RETENTION_MILLIS, 0, List.of(), dates));
+        new Call(clockMillis + Invocation.RETENTION_MILLIS, 0, List.of(), dates, 0));
   }
 
   void saveTo(WriteSet changes) {
@@ -380,7 +384,8 @@ public final class CallHistory {
   private void putCall(byte[] row, int finalAttemptNumber, List<AppliedMutation> mutations) {
     changedCalls.put(
         row,
-        new Call(clockMillis + Invocation.RETENTION_MILLIS, finalAttemptNumber, mutations, null));
+        new Call(
+            clockMillis + Invocation.RETENTION_MILLIS, finalAttemptNumber, mutations, null, 0));
   }
 
   /** Returns the page after {@code afterRow}, which is empty for the first, or null at the end. */
@@ -419,8 +424,19 @@ public final class CallHistory {
             });
   }
 
-  /** Returns {@code rows}, with the expiry of each call among them later by {@code millis}. */
-  static List<RangeRows.Row> shiftExpiries(List<RangeRows.Row> rows, long millis) {
+  /** Returns the lowest origin of the unexpired calls among exported {@code rows}, if any. */
+  static OptionalLong findMinOrigin(List<RangeRows.Row> rows) {
+    return rows.stream()
+        .filter(row -> row.key()[0] == RowKeys.CALLS && readExpiryMillis(row.value()) >= 0)
+        .mapToLong(row -> CODEC.decode(row.value()).originMillis())
+        .min();
+  }
+
+  /**
+   * Returns {@code rows}, with the expiry of each call among them later by {@code millis}. Those
+   * without an origin get {@code originMillis}.
+   */
+  static List<RangeRows.Row> moveCalls(List<RangeRows.Row> rows, long millis, long originMillis) {
     return rows.stream()
         .map(row -> {
           if (row.key()[0] != RowKeys.CALLS) {
@@ -434,7 +450,8 @@ public final class CallHistory {
                       call.expiryMillis() + millis,
                       call.finalAttemptNumber(),
                       call.mutations(),
-                      call.deletedDates())));
+                      call.deletedDates(),
+                      call.originMillis() == 0 ? originMillis : call.originMillis())));
         })
         .toList();
   }

@@ -8,6 +8,7 @@ import dev.tessera.metadata.state.tenant.CountedRanges;
 import dev.tessera.protocol.cluster.ErasureState;
 import dev.tessera.rpc.Codec;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,16 +20,22 @@ import org.jspecify.annotations.Nullable;
  * @param hasImported whether rows have been imported since the start of the last pass
  * @param pass the running pass, if any
  * @param finishedBeforeMillis the result of the last pass, which no import lowers
+ * @param importedCallsMillis the lowest {@link #readCallOrigin} of the calls that have been
+ *     imported since the start of the last pass that waits, or 0 without any
  */
 public record ErasureRow(
     long cleanedBeforeMillis,
     long boundariesMillis,
     boolean hasImported,
     @Nullable Pass pass,
-    long finishedBeforeMillis) {
+    long finishedBeforeMillis,
+    long importedCallsMillis) {
   static final byte[] KEY = {RowKeys.ERASURE};
 
-  private static final ErasureRow INITIAL = new ErasureRow(0, 0, true, null, 0);
+  /** The origin of a call whose group had finished no pass. */
+  static final long UNKNOWN_ORIGIN_MILLIS = 1;
+
+  private static final ErasureRow INITIAL = new ErasureRow(0, 0, true, null, 0, 0);
   private static final Codec<ErasureRow> CODEC = Codec.of(ErasureRow.class);
 
   /**
@@ -80,6 +87,61 @@ public record ErasureRow(
         Math.max(boundariesMillis, cluster.erasedBeforeMillis()));
   }
 
+  /**
+   * Returns the time that {@code running} has reached if it ends in {@code state}. It has not
+   * waited for the rows that imports have brought since its start. The last pass of their group
+   * did, for those before its own start, which was the retention after its cutoff.
+   */
+  public long computeCleanedMillis(Pass running, GroupState state, ErasureState cluster) {
+    if (state.moves().lastImports().equals(running.imports)) {
+      return running.cutoffMillis;
+    }
+    Origin origin = toOrigin(cluster);
+    long retentionMillis = cluster.computeRetentionMillis();
+    long cleanedMillis =
+        origin.cleanedBeforeMillis == 0
+            ? 0
+            : Math.min(
+                Math.min(running.cutoffMillis, origin.boundariesMillis),
+                origin.cleanedBeforeMillis + retentionMillis);
+    // A call can be much older than the last pass of a group that it has only passed through.
+    long callsMillis =
+        importedCallsMillis == UNKNOWN_ORIGIN_MILLIS ? 0 : importedCallsMillis + retentionMillis;
+    return importedCallsMillis == 0
+        ? cleanedMillis
+        : Math.min(cleanedMillis, Math.max(callsMillis, cluster.erasedBeforeMillis()));
+  }
+
+  /**
+   * Returns the time that accompanies this group's own calls in a move. It is 0 without the row,
+   * because a node of wire version 3 cannot decode another.
+   */
+  static long readCallOrigin(KeyValueView view) {
+    return view.get(KEY) == null
+        ? 0
+        : Math.max(UNKNOWN_ORIGIN_MILLIS, readFrom(view).finishedBeforeMillis);
+  }
+
+  /** Records the origins of the calls among the imported {@code rows}. */
+  static void importCalls(List<RangeRows.Row> rows, KeyValueView view, WriteSet changes) {
+    OptionalLong minOrigin = CallHistory.findMinOrigin(rows);
+    if (minOrigin.isEmpty() || view.get(KEY) == null) {
+      return;
+    }
+    ErasureRow row = readFrom(view);
+    long originMillis = Math.max(UNKNOWN_ORIGIN_MILLIS, minOrigin.getAsLong());
+    if (row.importedCallsMillis == 0 || originMillis < row.importedCallsMillis) {
+      new ErasureRow(
+              row.cleanedBeforeMillis,
+              row.boundariesMillis,
+              row.hasImported,
+              row.pass,
+              row.finishedBeforeMillis,
+              originMillis)
+          .saveTo(changes);
+    }
+  }
+
   /** Returns false if a pass is running. */
   static boolean startPass(
       GroupCommand.StartErasure start, GroupState state, KeyValueView view, WriteSet changes) {
@@ -108,7 +170,8 @@ public record ErasureRow(
             isImporting ? row.boundariesMillis : start.boundariesMillis(),
             isImporting || (isRepeated && row.hasImported),
             pass,
-            row.finishedBeforeMillis)
+            row.finishedBeforeMillis,
+            isRepeated ? row.importedCallsMillis : 0)
         .saveTo(changes);
     return true;
   }
@@ -124,7 +187,13 @@ public record ErasureRow(
       return null;
     }
     long cleanedMillis = finish.cleanedBeforeMillis();
-    new ErasureRow(cleanedMillis, row.boundariesMillis, row.hasImported, null, cleanedMillis)
+    new ErasureRow(
+            cleanedMillis,
+            row.boundariesMillis,
+            row.hasImported,
+            null,
+            cleanedMillis,
+            row.importedCallsMillis)
         .saveTo(changes);
     LifecycleCursors.removeCursorsBefore(cleanedMillis, view, changes);
     CountedRanges.retainRanges(state.listStoredRanges(), view, changes);
@@ -141,7 +210,8 @@ public record ErasureRow(
               Math.min(row.boundariesMillis, source.boundariesMillis),
               true,
               row.pass,
-              row.finishedBeforeMillis)
+              row.finishedBeforeMillis,
+              row.importedCallsMillis)
           .saveTo(changes);
     }
   }

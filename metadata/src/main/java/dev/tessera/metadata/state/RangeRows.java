@@ -88,7 +88,8 @@ public final class RangeRows {
 
   /** The clocks of two groups are unrelated, so a call moves with its remaining lifetime. */
   static List<Row> exportRows(KeyValueView view, List<Row> rows) {
-    return CallHistory.shiftExpiries(rows, -GroupState.readFrom(view).clockMillis());
+    return CallHistory.moveCalls(
+        rows, -GroupState.readFrom(view).clockMillis(), ErasureRow.readCallOrigin(view));
   }
 
   /**
@@ -206,8 +207,10 @@ public final class RangeRows {
         deleter.deleteRows(RowKeys.getPartRows(KeyRange.ofKey(key)));
       }
     }
+    long originMillis = Math.min(ErasureRow.readCallOrigin(view), ErasureRow.UNKNOWN_ORIGIN_MILLIS);
     for (Row row :
-        CallHistory.shiftExpiries(chunk.rows(), GroupState.readFrom(view).clockMillis())) {
+        CallHistory.moveCalls(
+            chunk.rows(), GroupState.readFrom(view).clockMillis(), originMillis)) {
       if (row.key()[0] == RowKeys.BUCKET_FENCES) {
         BucketFence merged =
             BucketFence.readFrom(view, row.key()).merge(BucketFence.CODEC.decode(row.value()));

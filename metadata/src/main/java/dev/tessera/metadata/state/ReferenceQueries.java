@@ -1,6 +1,7 @@
 package dev.tessera.metadata.state;
 
 import dev.tessera.disk.KeyValueView;
+import dev.tessera.metadata.state.row.BucketFence;
 import dev.tessera.metadata.state.row.MeteredView;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
@@ -10,8 +11,10 @@ import dev.tessera.protocol.metadata.OwnedRange;
 import dev.tessera.protocol.metadata.ReferenceRpc.Reference;
 import dev.tessera.protocol.metadata.ReferenceRpc.ReferencePage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +62,7 @@ public record ReferenceQueries(KeyValueView view, GroupState state) {
     List<Reference> references = new ArrayList<>();
     List<BlobRef> staleBlobs = new ArrayList<>();
     MeteredView meteredView = new MeteredView(view);
+    Map<Long, Boolean> isClosedByBucketId = new HashMap<>();
     for (var entry :
         BackReferences.groupByOwner(isComplete() ? blobs : List.of(), view).entrySet()) {
       ObjectKey owner = entry.getKey();
@@ -74,9 +78,12 @@ public record ReferenceQueries(KeyValueView view, GroupState state) {
                     meteredView,
                     meteredView.getByteCount() + MAX_OWNER_READ_BYTES));
         staleBlobs.addAll(unreferenced);
+        boolean isClosed =
+            isClosedByBucketId.computeIfAbsent(
+                owner.getBucketId(), id -> BucketFence.readFrom(view, id).closed());
         entry.getValue().stream()
             .filter(blob -> !unreferenced.contains(blob))
-            .forEach(blob -> references.add(new Reference(blob, owner.getBucketId())));
+            .forEach(blob -> references.add(new Reference(blob, owner.getBucketId(), isClosed)));
       }
     }
     return new Lookup(createPage(references, null), staleBlobs);

@@ -500,6 +500,7 @@ final class StateTransition {
     }
     if (command.chunkIndex() == incoming.nextChunkIndex()) {
       RangeRows.writeChunk(command.chunk(), incoming.range(), view, changes);
+      ErasureRow.importCalls(command.chunk().rows(), view, changes);
       moves =
           moves.withIncoming(
               new Incoming(incoming.id(), incoming.range(), command.chunkIndex() + 1));

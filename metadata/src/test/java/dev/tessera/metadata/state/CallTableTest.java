@@ -141,10 +141,7 @@ class CallTableTest {
             id,
             0,
             new RangeRows.Chunk(
-                List.of(),
-                CallHistory.shiftExpiries(rows, -group.getState().clockMillis()),
-                List.of(),
-                List.of())));
+                List.of(), RangeRows.exportRows(group.store, rows), List.of(), List.of())));
     destination.changeEpoch(new RangeChange.Adopt(id, 0, List.of()));
 
     sendAttempt(destination, 2, 0);

@@ -10,10 +10,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
+import dev.tessera.protocol.blob.BlobSpan;
+import dev.tessera.protocol.cluster.ErasureState;
+import dev.tessera.protocol.metadata.Condition;
 import dev.tessera.protocol.metadata.Mutation;
+import dev.tessera.protocol.metadata.ReferenceRpc;
+import dev.tessera.protocol.metadata.WriteRequest;
+import dev.tessera.protocol.metadata.WriteRequest.Invocation;
 import dev.tessera.protocol.object.LostDates;
 import dev.tessera.protocol.tenant.Quota;
 import dev.tessera.protocol.tenant.TenantSettings;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +29,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ErasureRowTest {
   private static final KeyRange BUCKET = KeyRange.ofBucket(BUCKET_ID);
   private static final MoveState.MoveId MOVE = new MoveState.MoveId(2, 1);
+
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+  private static final ErasureState CLUSTER = ErasureState.INITIAL;
 
   private final TestGroup group = new TestGroup(BUCKET);
 
@@ -59,7 +69,8 @@ class ErasureRowTest {
     beginImport(new ErasureRow.Origin(40, 50));
 
     assertThat(group.getMachine().getCleanedBeforeMillis()).isEqualTo(40);
-    assertThat(ErasureRow.readFrom(group.store)).isEqualTo(new ErasureRow(40, 50, true, null, 100));
+    assertThat(ErasureRow.readFrom(group.store))
+        .isEqualTo(new ErasureRow(40, 50, true, null, 100, 0));
   }
 
   @Test
@@ -108,6 +119,53 @@ class ErasureRowTest {
     startPass(200);
     assertThat(hasEarlierRows()).isTrue();
     assertThat(ErasureRow.readFrom(group.store).pass().verifiesReferences()).isTrue();
+  }
+
+  private static void moveBucket(TestGroup source, int sourceId, TestGroup destination) {
+    MoveState.MoveId id = new MoveState.MoveId(sourceId, 1);
+    ErasureRow.Origin origin = ErasureRow.readFrom(source.store).toOrigin(CLUSTER);
+    destination.apply(new GroupCommand.BeginImport(id, BUCKET, origin));
+    destination.apply(new GroupCommand.ImportChunk(id, 0, source.exportRows(BUCKET)));
+    destination.changeEpoch(new RangeChange.Adopt(id, 0, List.of()));
+  }
+
+  /**
+   * Returns the time that a pass for {@code cutoffDay} reaches if {@code action} runs during it.
+   */
+  private static long runPass(TestGroup owner, long cutoffDay, Runnable action) {
+    long cutoffMillis = cutoffDay * DAY_MILLIS;
+    owner.apply(
+        new GroupCommand.StartErasure(
+            cutoffMillis, Long.MAX_VALUE, owner.getState().moves().lastImports()));
+    action.run();
+    ErasureRow row = ErasureRow.readFrom(owner.store);
+    long cleanedMillis = row.computeCleanedMillis(row.pass(), owner.getState(), CLUSTER);
+    owner.apply(
+        new GroupCommand.FinishErasure(
+            cutoffMillis, cleanedMillis, owner.getState().moves().lastImports()));
+    return cleanedMillis / DAY_MILLIS;
+  }
+
+  /** The call is from day 128, when its group finished the pass for day 100 and then stopped. */
+  @ParameterizedTest
+  @CsvSource({"0, 128", "3600000, 150"})
+  void claimsNoTimeAfterACallThatHasMovedTwiceUntilThatExpires(long pauseMillis, long expectedDay) {
+    runPass(group, 100, () -> {});
+    Invocation call = new Invocation(7, 1, 8, Invocation.Kind.WRITE, false, null, 0, false);
+    group.writeCalls(
+        List.of(new Mutation.DeleteObject(createKey("secret"), Condition.NONE)),
+        List.of(new WriteRequest.Origin(0, call, 0)));
+    TestGroup middle = new TestGroup(new KeyRange[0]);
+    TestGroup last = new TestGroup(new KeyRange[0]);
+    runPass(middle, 149, () -> {});
+    runPass(last, 149, () -> {});
+
+    assertThat(runPass(middle, 150, () -> moveBucket(group, 1, middle))).isEqualTo(128);
+    middle.apply(new GroupCommand.Tick(middle.getState().clockMillis() + pauseMillis));
+    assertThat(runPass(last, 150, () -> moveBucket(middle, 2, last))).isEqualTo(expectedDay);
+
+    assertThat(runPass(last, 151, () -> {})).isEqualTo(151);
+    assertThat(ErasureRow.readFrom(last.store).importedCallsMillis()).isZero();
   }
 
   @Test
@@ -173,6 +231,24 @@ class ErasureRowTest {
     assertThat(group.listRows(BUCKET))
         .noneMatch(row -> UTF_8.decode(row).toString().contains("alice"));
     assertThat(DeletedBuckets.listCandidateIds(group.store, group.getState(), true)).isEmpty();
+  }
+
+  @Test
+  void marksTheReferencesOfAClosedBucket() {
+    group.apply(new GroupCommand.BuildReferences());
+    group.write(createUpload("key", "id"), TestGroup.createPart("key", "id", 1, 1));
+    assertThat(listReferences()).singleElement().matches(found -> !found.isBucketClosed());
+
+    group.write(new Mutation.CloseBucket(BUCKET.start(), BUCKET.end(), 1));
+
+    assertThat(listReferences()).singleElement().matches(ReferenceRpc.Reference::isBucketClosed);
+  }
+
+  private List<ReferenceRpc.Reference> listReferences() {
+    return new ReferenceQueries(group.store, group.getState())
+        .listVerifiedReferences(List.of(BlobSpan.ALL), 10)
+        .page()
+        .references();
   }
 
   @ParameterizedTest

@@ -9,15 +9,16 @@ import java.time.Duration;
  * clock time, or 0 if nothing is known. Needs wire version 4.
  *
  * @param cleanedBeforeMillis no row of the coordinators names anything that was removed before it
- * @param auditedBeforeMillis every node has deleted the blobs of what was removed before it, so no
- *     repair can copy them any more
+ * @param auditedBeforeMillis every store has compared its blobs with their references since then
  * @param erasedBeforeMillis no file of any node holds anything that was removed before it
+ * @param formationMillis nothing was removed before it; 0 in a cluster that has been upgraded
  */
 public record ErasureState(
     long deadlineMillis,
     long cleanedBeforeMillis,
     long auditedBeforeMillis,
-    long erasedBeforeMillis) {
+    long erasedBeforeMillis,
+    long formationMillis) {
   public static final int WIRE_VERSION = WireVersions.VERSION_4;
 
   public static final ErasureState INITIAL =
@@ -37,6 +38,14 @@ public record ErasureState(
 
   /** A short deadline keeps this period while it can, because each period rewrites all metadata. */
   private static final long PREFERRED_MIN_PERIOD_MILLIS = Duration.ofHours(6).toMillis();
+
+  public ErasureState(
+      long deadlineMillis,
+      long cleanedBeforeMillis,
+      long auditedBeforeMillis,
+      long erasedBeforeMillis) {
+    this(deadlineMillis, cleanedBeforeMillis, auditedBeforeMillis, erasedBeforeMillis, 0);
+  }
 
   /** Returns the interval between two passes of the erasure. */
   public long computePeriodMillis() {

@@ -37,8 +37,16 @@ public final class ReferenceRpc {
   /** Asks about {@code blobs}, which are in {@link BlobRef#NAME_ORDER}. */
   public record FindRequest(int groupId, List<BlobRef> blobs) {}
 
-  /** A blob, and the bucket of the key that references it; 0 if that is unknown. */
-  public record Reference(BlobRef blob, long bucketId) {}
+  /**
+   * A blob, and the bucket of the key that references it; 0 if that is unknown.
+   *
+   * @param isBucketClosed whether the bucket's deletion has begun; false for an unchecked row
+   */
+  public record Reference(BlobRef blob, long bucketId, boolean isBucketClosed) {
+    public Reference(BlobRef blob, long bucketId) {
+      this(blob, bucketId, false);
+    }
+  }
 
   /**
    * The references of the keys in {@code ranges}. All components come from one snapshot.

@@ -24,6 +24,8 @@ public final class HostEraser {
    * The erasure of one replica's files.
    *
    * @param erasedBeforeMillis 0 if it is unknown, as for a replica that is new or closed
+   * @param limitMillis see {@link ReplicaEraser#getLimitMillis}; {@link Long#MAX_VALUE} for a
+   *     replica that is new or closed
    * @param remainingBytes the tables that the running pass has yet to rewrite
    * @param passCount the passes that this process has completed
    * @param failureCount the failed steps since the last one that succeeded
@@ -32,6 +34,7 @@ public final class HostEraser {
   public record ReplicaStatus(
       String groupName,
       long erasedBeforeMillis,
+      long limitMillis,
       long remainingBytes,
       long passCount,
       int failureCount,
@@ -77,6 +80,7 @@ public final class HostEraser {
     return new ReplicaStatus(
         groupName,
         eraser == null ? 0 : eraser.getErasedBeforeMillis(),
+        eraser == null ? Long.MAX_VALUE : eraser.getLimitMillis(),
         eraser == null ? 0 : eraser.getRemainingBytes(),
         steps.passCount,
         steps.failureCount,

@@ -46,6 +46,7 @@ final class ReplicaEraser {
   private final StateMachine<?> stateMachine;
   private final Path file;
   private volatile Progress progress = Progress.UNKNOWN;
+  private volatile long limitMillis;
   private volatile long remainingBytes;
   private volatile boolean isSnapshotRequested;
 
@@ -73,6 +74,16 @@ final class ReplicaEraser {
     } catch (IOException failure) {
       LOG.warn("Ignoring file={}: {}", file, failure.getMessage());
     }
+    boolean isEmpty = log.getLastIndex() == 0 && store.getAppliedIndex() == 0;
+    limitMillis = isEmpty ? Long.MAX_VALUE : progress.erasedBeforeMillis;
+  }
+
+  /**
+   * Returns {@link #getErasedBeforeMillis} for the files that this replica had when it was opened
+   * or last erased. The senders of later rows and snapshots report the time of those.
+   */
+  long getLimitMillis() {
+    return limitMillis;
   }
 
   /** Returns the time before which no file holds anything that was removed, or 0. */
@@ -142,7 +153,11 @@ final class ReplicaEraser {
     }
     DurableFiles.syncPath(disk.getStoreDirectory());
     DurableFiles.syncPath(disk.getSnapshotDirectory());
-    return saveProgress(current, new Progress(started.targetMillis, 0, null));
+    boolean isSaved = saveProgress(current, new Progress(started.targetMillis, 0, null));
+    if (isSaved) {
+      limitMillis = started.targetMillis;
+    }
+    return isSaved;
   }
 
   private synchronized @Nullable Pass findOrStartPass() {

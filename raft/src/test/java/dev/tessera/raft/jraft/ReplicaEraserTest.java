@@ -45,9 +45,11 @@ class ReplicaEraserTest {
     group.restartNode(stopped);
     group.assertComplete(stopped);
     assertThat(getErasedMillis(stopped)).isZero();
+    assertThat(getLimitMillis(stopped)).as("the limit of files without a time").isZero();
     stopped.state.cleanedBeforeMillis = 100;
     awaitErasure(stopped, 100);
     assertThat(hasSecret(stopped)).isFalse();
+    TestGroup.waitUntil(() -> getLimitMillis(stopped) == 100);
 
     group.restartNode(stopped);
     assertThat(getErasedMillis(stopped)).isEqualTo(100);
@@ -58,6 +60,7 @@ class ReplicaEraserTest {
   void lowersItsTimeWithThatOfTheStateMachine() throws IOException {
     group = new TestGroup(directory);
     TestNode follower = group.getOthers(group.awaitLeader()).getFirst();
+    assertThat(getLimitMillis(follower)).as("the limit of a new replica").isEqualTo(Long.MAX_VALUE);
     follower.state.cleanedBeforeMillis = 100;
     awaitErasure(follower, 100);
 
@@ -86,6 +89,10 @@ class ReplicaEraserTest {
 
   private static long getErasedMillis(TestNode node) {
     return node.host.getEraser().describeReplicas().getFirst().erasedBeforeMillis();
+  }
+
+  private static long getLimitMillis(TestNode node) {
+    return node.host.getEraser().describeReplicas().getFirst().limitMillis();
   }
 
   private static boolean hasSecret(TestNode node) {

@@ -232,30 +232,13 @@ public final class GroupErasure {
       // That adds a record without hashes to the change log, and joins adjacent ranges.
       return epochs.changeEpoch("it ends an erasure pass").thenApply(_ -> true);
     }
-    long cleanedMillis = computeCleanedMillis(pass, survey, cluster);
+    long cleanedMillis = survey.row.computeCleanedMillis(pass, survey.state, cluster);
     return term.propose(
             new GroupCommand.FinishErasure(pass.cutoffMillis(), cleanedMillis, scannedImports))
         .thenApply(_ -> {
           passCount++;
           return false;
         });
-  }
-
-  /**
-   * The pass has not waited for the calls that an import has brought since its start. The source's
-   * last pass did, for those before its own start, which was the retention after its cutoff.
-   */
-  private static long computeCleanedMillis(
-      ErasureRow.Pass pass, Survey survey, ErasureState cluster) {
-    if (survey.state.moves().lastImports().equals(pass.imports())) {
-      return pass.cutoffMillis();
-    }
-    ErasureRow.Origin origin = survey.row.toOrigin(cluster);
-    return origin.cleanedBeforeMillis() == 0
-        ? 0
-        : Math.min(
-            Math.min(pass.cutoffMillis(), origin.boundariesMillis()),
-            origin.cleanedBeforeMillis() + cluster.computeRetentionMillis());
   }
 
   /** An import adds back references for objects that are removed at the source before its end. */
