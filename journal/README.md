@@ -56,6 +56,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Range moves
 
+- [Range moves under a drifting load](balancer-drift.md)
 - [Replicas diverged on a full batch with a key that had moved](date-check-of-moved-key.md)
 - [Metadata replicas moved off and onto a nearly full node without end](endless-group-moves.md)
 - [The move of a busy range neither finished nor aborted](endless-range-copy.md)
