@@ -31,3 +31,13 @@ The limit is 2 mean loads times seconds, and grows by 60 for each recent correct
 
 **The price is a busier busiest node while loads drift.** The fleet's storage nodes were 40% idle, and it was fastest without any move. A growth of 120 instead of 60 saved few moves.
 The first spreading of a bucket is unchanged, because each of its moves has an idle destination.
+
+## Ascending names under overload
+
+With [921 processes](thousand-nodes.md), a prefix with ascending names caused 40 moves in 40 s. Its writes probably arrived seconds out of order, which is longer than a sample, so each part of their window had a stable share.
+A source now compares the first third of a prefix's sampled writes with the last. If ten of the later keys exceed all earlier ones, and the median rises too, a move must also pay off with all of those writes at the prefix's end.
+
+In the model, with writes that are up to 3, 6 and 12 s late, the moves of 40 s fell from about 26, 133 and 117 to none, on three seeds. This has not run on real processes.
+
+- **Replacing the sampled keys failed.** The writes then looked stable, and ascending reads caused moves.
+- **A pause after moves whose load vanishes was not built.** It would also delay a new bucket whose load starts as another's ends.

@@ -32,6 +32,7 @@ public final class KeyDistribution {
   }
 
   private final List<Period> periods = new ArrayList<>();
+  private final Period nextPeriod;
   private final List<ObjectKey> distinctKeys;
   private final int readCount;
   private final int writeCount;
@@ -41,6 +42,10 @@ public final class KeyDistribution {
     for (int index = 0; index < PERIOD_COUNT; index++) {
       periods.add(new Period(sortPeriod(readKeys, index), sortPeriod(writtenKeys, index)));
     }
+    nextPeriod =
+        new Period(
+            periods.getLast().readKeys(),
+            sortPeriod(AscendingWrites.predictKeys(writtenKeys), PERIOD_COUNT - 1));
     distinctKeys =
         Stream.concat(readKeys.stream(), writtenKeys.stream()).sorted().distinct().toList();
     readCount = readKeys.size();
@@ -95,6 +100,11 @@ public final class KeyDistribution {
     double minShare = Math.min(statistics.getMin(), 1 - statistics.getMax());
     return statistics.getMax() - statistics.getMin()
         <= MAX_RELATIVE_SPREAD * minShare + SPREAD_TOLERANCE;
+  }
+
+  /** Returns the share of {@code range} in the last period, once ascending names have advanced. */
+  Load predictShare(KeyRange range) {
+    return nextPeriod.getShare(range);
   }
 
   /** Returns the mean of {@link #getShares}. */

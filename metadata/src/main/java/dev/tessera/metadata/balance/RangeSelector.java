@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Selects the range of a planned move, on its source. That is an owned range or one of its ends, so
@@ -140,8 +141,7 @@ public final class RangeSelector {
 
   /** The worst period counts, because the requests for ascending names would follow a range. */
   private double computeLowestGain(KeyRange range) {
-    return distribution
-        .getShares(range)
+    return Stream.concat(distribution.getShares(range), Stream.of(distribution.predictShare(range)))
         .mapToDouble(share ->
             isSubstantial(share, MIN_MOVED_SHARE)
                     && isSubstantial(new Load(1 - share.reads(), 1 - share.writes()), 0)

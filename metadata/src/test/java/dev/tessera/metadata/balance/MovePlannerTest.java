@@ -339,6 +339,38 @@ class MovePlannerTest {
     assertThat(outcome.moveCount()).isZero();
   }
 
+  /** The model sends 9,600 keys a second. */
+  @ParameterizedTest
+  @ValueSource(ints = {30_000, 60_000})
+  void movesLittleForAscendingNamesThatAllArriveSecondsOutOfOrder(int maxDelay) {
+    AtomicInteger counter = new AtomicInteger(20_000_000);
+    Supplier<ObjectKey> keys =
+        () -> ObjectKey.of(9, "log/" + (counter.incrementAndGet() - random.nextInt(maxDelay)));
+
+    Outcome outcome =
+        new ModeledGroups(8).runWorkload(new Workload(new Load(0, 30_000), keys, keys), 40);
+
+    assertThat(outcome.moveCount()).isLessThan(5);
+  }
+
+  @Test
+  void spreadsTheOverwritesOfAPrefixThatAlsoGetsAscendingNames() {
+    AtomicInteger counter = new AtomicInteger(20_000_000);
+    Supplier<ObjectKey> keys =
+        () ->
+            ObjectKey.of(
+                9,
+                "log/"
+                    + (random.nextInt(20) == 0
+                        ? counter.incrementAndGet()
+                        : random.nextInt(10_000_000, 20_000_000)));
+    ModeledGroups cluster = new ModeledGroups(4);
+
+    cluster.runWorkload(new Workload(new Load(0, 30_000), keys, keys), 15);
+
+    assertThat(cluster.groups).allMatch(group -> group.rates.writes() > 0);
+  }
+
   @Test
   void movesNoRangeWhileAReturnedWitnessGetsItsShardsBack() {
     ModeledGroups cluster = new ModeledGroups(4);
