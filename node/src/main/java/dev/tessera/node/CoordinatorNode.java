@@ -33,6 +33,10 @@ import picocli.CommandLine.ParameterException;
     description = "Run a coordinator, which keeps membership, placement, buckets and access keys.")
 public final class CoordinatorNode extends NodeCommand {
   private static final long STORE_MEMORY_BYTES = 32 << 20;
+  private static final int MAX_SERVER_THREAD_COUNT = 4;
+
+  /** With many nodes, an election costs more than a short stall (journal/thousand-nodes.md). */
+  private static final int ELECTION_DELAY_MILLIS = 1_400;
 
   @Option(names = "--data-dir", paramLabel = "DIR", description = "Directory of this node's data.")
   @Nullable Path dataDirectory;
@@ -92,6 +96,11 @@ public final class CoordinatorNode extends NodeCommand {
   }
 
   @Override
+  int getServerThreadCount() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, MAX_SERVER_THREAD_COUNT);
+  }
+
+  @Override
   List<Class<?>> listPreloadedClasses() {
     return List.of(CoordinatorRpc.class, StoreOptions.class);
   }
@@ -105,7 +114,7 @@ public final class CoordinatorNode extends NodeCommand {
         node.openDisk(
             requireNonNull(dataDirectory),
             RaftSettings.of(STORE_MEMORY_BYTES, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL));
-    RpcLoop loop = node.shareServerLoop();
+    RpcLoop loop = node.startLoop("coordinator");
     CoordinatorContext context =
         new CoordinatorContext(
             loop.scheduler(),
@@ -121,6 +130,10 @@ public final class CoordinatorNode extends NodeCommand {
     EmptyVoterReplacement.start(context, disk.raftHost(), node.getServer());
     CoordinatorClient coordinator = node.createCoordinatorClient(loop, disk.self());
     ReplicaComparisons.connectHost(disk.raftHost(), coordinator);
+    coordinator.addListener(
+        Runnable::run,
+        map ->
+            disk.raftHost().setElectionDelayMillis(map.hasManyNodes() ? ELECTION_DELAY_MILLIS : 0));
     coordinator.reportErasure(new ErasureReporter(disk, () -> 0)::getReport);
     coordinator.start();
     node.getLifecycle().addShutdownStep(disk::handOverGroups);
