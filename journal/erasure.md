@@ -77,7 +77,7 @@ The first version left four ways to an early time (KI-130 and KI-132). In each, 
 |---|---|---|
 | The cluster agreed that all audits had passed a time, and each disk then swept once more. A blob could be copied twice around those sweeps, and a sweep trusted stale back references. | The rule for repairs above. It replaced that last sweep. The time travels for each volume, so that the many copies of a large fleet do not keep lowering each other. | Withholding the report of each node that copies stops the time in a fleet where one always does. Asking the groups before a copy makes repairs depend on all of them. |
 | A pass trusted the source of a move for all of its calls, also for those that had only passed through it, from a group that had been down. | A call's row gets the time of its group when it first moves. | One inherited time for each group never rises while ranges keep moving; that of a row expires with it. Expiring calls by the wall clock lets wrong clocks apply a retry twice. |
-| An audit kept the parts of a deleted bucket's uploads, which a group that had been down had not aborted yet. | A reference says whether its bucket is closed. If the coordinators also lack that bucket, the audit waits. | Aborting before each raise of the generation fence misses a range that moves in between. |
+| An audit kept the parts of a deleted bucket's uploads, which a group that had been down had not aborted yet. | A reference says whether its key has an upload in a closed bucket. If the coordinators also lack that bucket, the audit waits. | Aborting before each raise of the generation fence misses a range that moves in between. Marking every key of a closed bucket stopped the audits for good at an object that a recovery had revived, as a model that checked the change found. |
 | A time of 0 meant both "new" and "unknown", and hid the times of the node's other parts. | A report has a second time, to which the stored time must fall. It is 0 for a rebuilt index and for a former directory. A replica without a time gives the cluster's time from the state copy on its own disk. | Falling for every replica that is new or closed would raise the alert at each restart. |
 
 The price is a false alarm after a damaged index: the time falls until that disk's audit, which then runs without pauses. The reports are a heartbeat old, so the time falls that much after an old disk has opened.

@@ -29,7 +29,7 @@ public record BucketLookup(Set<Long> unregisteredIds, boolean hasFailed) {
    */
   public static List<BlobRef> findUnabortedParts(BucketLister lister, List<Reference> references)
       throws InterruptedException {
-    List<Reference> closed = references.stream().filter(Reference::isBucketClosed).toList();
+    List<Reference> closed = references.stream().filter(Reference::isInClosedUpload).toList();
     BucketLookup lookup = lookUpBuckets(lister, closed.stream().map(Reference::bucketId).toList());
     return closed.stream()
         .filter(found -> lookup.hasFailed || lookup.unregisteredIds.contains(found.bucketId()))

@@ -3,6 +3,7 @@ package dev.tessera.metadata.state;
 import dev.tessera.disk.KeyValueView;
 import dev.tessera.metadata.state.row.BucketFence;
 import dev.tessera.metadata.state.row.MeteredView;
+import dev.tessera.metadata.state.row.RowKeys;
 import dev.tessera.protocol.KeyRange;
 import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.blob.BlobRef;
@@ -78,12 +79,15 @@ public record ReferenceQueries(KeyValueView view, GroupState state) {
                     meteredView,
                     meteredView.getByteCount() + MAX_OWNER_READ_BYTES));
         staleBlobs.addAll(unreferenced);
-        boolean isClosed =
+        // A recovery can leave objects in a closed bucket, which no abort removes.
+        boolean isInClosedUpload =
             isClosedByBucketId.computeIfAbsent(
-                owner.getBucketId(), id -> BucketFence.readFrom(view, id).closed());
+                    owner.getBucketId(), id -> BucketFence.readFrom(view, id).closed())
+                && RowKeys.getUploadRows(KeyRange.ofKey(owner)).hasRows(view);
         entry.getValue().stream()
             .filter(blob -> !unreferenced.contains(blob))
-            .forEach(blob -> references.add(new Reference(blob, owner.getBucketId(), isClosed)));
+            .forEach(
+                blob -> references.add(new Reference(blob, owner.getBucketId(), isInClosedUpload)));
       }
     }
     return new Lookup(createPage(references, null), staleBlobs);

@@ -237,11 +237,35 @@ class ErasureRowTest {
   void marksTheReferencesOfAClosedBucket() {
     group.apply(new GroupCommand.BuildReferences());
     group.write(createUpload("key", "id"), TestGroup.createPart("key", "id", 1, 1));
-    assertThat(listReferences()).singleElement().matches(found -> !found.isBucketClosed());
+    assertThat(listReferences()).singleElement().matches(found -> !found.isInClosedUpload());
 
     group.write(new Mutation.CloseBucket(BUCKET.start(), BUCKET.end(), 1));
 
-    assertThat(listReferences()).singleElement().matches(ReferenceRpc.Reference::isBucketClosed);
+    assertThat(listReferences()).singleElement().matches(ReferenceRpc.Reference::isInClosedUpload);
+  }
+
+  /** No abort removes an object, so an audit that waited for it would never end. */
+  @Test
+  void doesNotMarkAnObjectThatARecoveryHasRevivedInADeletedBucket() {
+    KeyRange emptyRange = new KeyRange(createKey("m"), BUCKET.end());
+    TestGroup neighbor = new TestGroup(emptyRange);
+    neighbor.write(new Mutation.CloseBucket(emptyRange.start(), emptyRange.end(), 1));
+    TestGroup restarted = new TestGroup(new KeyRange(BUCKET.start(), emptyRange.start()));
+    restarted.apply(new GroupCommand.BuildReferences());
+    restarted.write(createPut("a", "revived", 1));
+
+    MoveState.MoveId id = new MoveState.MoveId(2, 1);
+    restarted.apply(new GroupCommand.BeginImport(id, emptyRange, null));
+    restarted.apply(new GroupCommand.ImportChunk(id, 0, neighbor.exportRows(emptyRange)));
+    restarted.changeEpoch(new RangeChange.Adopt(id, 0, List.of()));
+
+    assertThat(
+            new ReferenceQueries(restarted.store, restarted.getState())
+                .listVerifiedReferences(List.of(BlobSpan.ALL), 10)
+                .page()
+                .references())
+        .singleElement()
+        .matches(found -> !found.isInClosedUpload());
   }
 
   private List<ReferenceRpc.Reference> listReferences() {

@@ -40,9 +40,10 @@ public final class ReferenceRpc {
   /**
    * A blob, and the bucket of the key that references it; 0 if that is unknown.
    *
-   * @param isBucketClosed whether the bucket's deletion has begun; false for an unchecked row
+   * @param isInClosedUpload whether the key has an upload, and its bucket's deletion has begun;
+   *     false for an unchecked row
    */
-  public record Reference(BlobRef blob, long bucketId, boolean isBucketClosed) {
+  public record Reference(BlobRef blob, long bucketId, boolean isInClosedUpload) {
     public Reference(BlobRef blob, long bucketId) {
       this(blob, bucketId, false);
     }

@@ -50,6 +50,10 @@ public final class HostEraser {
   private final Map<String, JraftReplica<?>> replicas;
   private final Supplier<List<String>> groupLister;
   private final Map<String, Steps> stepsByGroupName = new ConcurrentHashMap<>();
+
+  /** A replica that is reopened without its time has no older files than it had before. */
+  private final Map<String, Long> knownLimitsByGroupName = new ConcurrentHashMap<>();
+
   private final ScheduledExecutorService executor = Threads.createTimer("raft-erase");
   private volatile List<String> storedGroupNames;
 
@@ -80,11 +84,16 @@ public final class HostEraser {
     return new ReplicaStatus(
         groupName,
         eraser == null ? 0 : eraser.getErasedBeforeMillis(),
-        eraser == null ? Long.MAX_VALUE : eraser.getLimitMillis(),
+        eraser == null ? Long.MAX_VALUE : updateLimit(groupName, eraser.getLimitMillis()),
         eraser == null ? 0 : eraser.getRemainingBytes(),
         steps.passCount,
         steps.failureCount,
         steps.failure);
+  }
+
+  private long updateLimit(String groupName, long limitMillis) {
+    return knownLimitsByGroupName.merge(
+        groupName, limitMillis, (known, current) -> current == 0 ? known : current);
   }
 
   private void runSteps() {

@@ -71,6 +71,20 @@ class ReplicaEraserTest {
     assertThat(getErasedMillis(follower)).isLessThanOrEqualTo(50);
   }
 
+  @Test
+  void keepsItsLimitWhenItIsReopenedInTheSameProcess() throws IOException {
+    group = new TestGroup(directory);
+    TestNode follower = group.getOthers(group.awaitLeader()).getFirst();
+    group.writeKeys(1, 16);
+    group.assertComplete(follower);
+    assertThat(getLimitMillis(follower)).isEqualTo(Long.MAX_VALUE);
+
+    follower.replica.close();
+    follower.openReplica(List.of());
+
+    assertThat(getLimitMillis(follower)).isEqualTo(Long.MAX_VALUE);
+  }
+
   private void commitEntry(String entry) {
     TestGroup.waitUntil(() -> {
       TestNode leader = group.awaitLeader();
