@@ -83,6 +83,7 @@
                 <include>**/VirtualScheduler*</include>
                 <include>**/ExpectedFailure*</include>
                 <include>**/Mutations*</include>
+                <include>**/FixedBatchPolicy*</include>
               </includes>
             </configuration>
           </execution>

@@ -1,6 +1,5 @@
 package dev.tessera.disk;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,9 +7,6 @@ import org.jspecify.annotations.Nullable;
  */
 public interface KeyValueView {
   byte @Nullable [] get(byte[] key);
-
-  /** Returns the values of {@code keys}, in the same order, with one batched lookup. */
-  List<byte @Nullable []> getAll(List<byte[]> keys);
 
   /** Opens a cursor at the first key in [{@code start}, {@code end}). */
   Cursor openCursor(byte[] start, byte[] end);

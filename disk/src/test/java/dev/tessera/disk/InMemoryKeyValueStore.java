@@ -2,9 +2,7 @@ package dev.tessera.disk;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -88,11 +86,6 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
   }
 
   @Override
-  public synchronized List<byte @Nullable []> getAll(List<byte[]> keys) {
-    return current.getAll(keys);
-  }
-
-  @Override
   public synchronized Cursor openCursor(byte[] start, byte[] end) {
     return new MapCursor(current, start, end);
   }
@@ -109,12 +102,6 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
     NavigableMap<byte[], byte[]> getRange(byte[] start, byte[] end) {
       return map.subMap(start, true, Arrays.compareUnsigned(start, end) < 0 ? end : start, false);
     }
-
-    List<byte @Nullable []> getAll(List<byte[]> keys) {
-      List<byte @Nullable []> values = new ArrayList<>(keys.size());
-      keys.forEach(key -> values.add(map.get(key)));
-      return values;
-    }
   }
 
   private static final class MapSnapshot implements Snapshot {
@@ -128,11 +115,6 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
     @Override
     public byte @Nullable [] get(byte[] key) {
       return rows.map.get(key);
-    }
-
-    @Override
-    public List<byte @Nullable []> getAll(List<byte[]> keys) {
-      return rows.getAll(keys);
     }
 
     @Override

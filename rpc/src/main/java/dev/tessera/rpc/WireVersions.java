@@ -16,10 +16,6 @@ public record WireVersions(int min, int max) {
   /** The versions that this release reads and writes. */
   public static final WireVersions SUPPORTED = new WireVersions(3, 4);
 
-  public boolean contains(int version) {
-    return min <= version && version <= max;
-  }
-
   public boolean overlaps(WireVersions other) {
     return min <= other.max && other.min <= max;
   }

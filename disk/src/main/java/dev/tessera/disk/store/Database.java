@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -130,15 +129,6 @@ final class Database {
       return get(latestOptions, key);
     }
     return change instanceof WriteSet.Put put ? put.value() : null;
-  }
-
-  /** RocksJava's multiGetAsList returns null for a key in a corrupt block, so it is not used. */
-  List<byte @Nullable []> getAll(ReadOptions options, List<byte[]> keys) {
-    List<byte @Nullable []> values = new ArrayList<>(keys.size());
-    for (byte[] key : keys) {
-      values.add(get(options, key));
-    }
-    return values;
   }
 
   long readTableBytes() throws RocksDBException {

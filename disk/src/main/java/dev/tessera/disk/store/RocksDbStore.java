@@ -91,11 +91,6 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   }
 
   @Override
-  public List<byte @Nullable []> getAll(List<byte[]> keys) {
-    return keys.stream().<byte @Nullable []>map(this::get).toList();
-  }
-
-  @Override
   public Cursor openCursor(byte[] start, byte[] end) {
     try (Snapshot snapshot = openSnapshot()) {
       return snapshot.openCursor(start, end);

@@ -1,7 +1,6 @@
 package dev.tessera.disk.store;
 
 import dev.tessera.disk.KeyValueStore;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's handle on a shared snapshot. */
@@ -19,12 +18,6 @@ final class SnapshotView implements KeyValueStore.Snapshot {
   public byte @Nullable [] get(byte[] key) {
     checkOpen();
     return database.get(shared.options, key);
-  }
-
-  @Override
-  public List<byte @Nullable []> getAll(List<byte[]> keys) {
-    checkOpen();
-    return database.getAll(shared.options, keys);
   }
 
   @Override

@@ -77,8 +77,8 @@ class RocksDbStoreTest {
         byte[] target = randomKey.get();
         assertThat(listRows(actual, start, end, target))
             .isEqualTo(listRows(expected, start, end, target));
-        assertThat(actual.getAll(List.of(start, end)))
-            .containsExactlyElementsOf(expected.getAll(List.of(start, end)));
+        assertThat(actual.get(start)).isEqualTo(expected.get(start));
+        assertThat(actual.get(end)).isEqualTo(expected.get(end));
       }
       assertThat(listAllRows(store)).isEqualTo(listAllRows(model));
     }
@@ -208,7 +208,9 @@ class RocksDbStoreTest {
     List<byte[]> keys =
         IntStream.rangeClosed(1, 100).mapToObj(key -> new byte[] {(byte) key}).toList();
     assertThatThrownBy(() -> keys.forEach(store::get)).isInstanceOf(RpcException.class);
-    assertThatThrownBy(() -> store.getAll(keys)).isInstanceOf(RpcException.class);
+    try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+      assertThatThrownBy(() -> keys.forEach(snapshot::get)).isInstanceOf(RpcException.class);
+    }
     assertThatThrownBy(() -> listAllRows(store)).isInstanceOf(RpcException.class);
     // A slow scan also starts a background compaction, which may meet the same corruption.
     assertThat(failures)

@@ -23,7 +23,6 @@ final class VolumeIndex {
   private final ClusterMap map;
   private final Map<Integer, Volume> volumes = new HashMap<>();
   private final Map<Integer, NodeRef> replicas = new HashMap<>();
-  private final Map<Integer, String> zones = new HashMap<>();
   private final Set<Integer> deadNodeIds = new HashSet<>();
   private final Set<Integer> slowNodeIds = new HashSet<>();
   private final List<Volume> writableVolumes = new ArrayList<>();
@@ -53,7 +52,6 @@ final class VolumeIndex {
       }
     }
     for (NodeInfo node : map.nodes()) {
-      zones.put(node.ref().id(), node.zone());
       if (!node.live()) {
         deadNodeIds.add(node.ref().id());
       } else if (node.slow()) {
@@ -89,11 +87,6 @@ final class VolumeIndex {
   /** Returns the current address of a node, or null if it is not a replica of any volume. */
   @Nullable NodeRef findReplica(int nodeId) {
     return replicas.get(nodeId);
-  }
-
-  /** Returns the zone of {@code node}, or an empty string if the map does not have the node. */
-  String getZone(NodeRef node) {
-    return zones.getOrDefault(node.id(), "");
   }
 
   /** Returns the nodes that are a replica of some volume. */

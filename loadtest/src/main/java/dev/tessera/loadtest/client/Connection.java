@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A keep-alive connection with at most one request in flight. */
 final class Connection extends ByteToMessageDecoder {
-  final int endpointIndex;
 
   /** The list that holds this connection while it is idle. */
   final ArrayDeque<Connection> pool;
@@ -30,10 +29,9 @@ final class Connection extends ByteToMessageDecoder {
   private boolean isResponsePartial;
   private boolean isSendingBody;
 
-  Connection(S3Client client, int endpointIndex, ArrayDeque<Connection> pool) {
+  Connection(S3Client client, ArrayDeque<Connection> pool) {
     this.pool = pool;
     this.client = client;
-    this.endpointIndex = endpointIndex;
   }
 
   /** Sends the request now, or once the connection is established. */

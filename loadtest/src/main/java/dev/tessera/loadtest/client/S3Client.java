@@ -196,7 +196,7 @@ public final class S3Client implements CallSender {
       idle.start(exchange);
       return;
     }
-    Connection connection = new Connection(this, exchange.endpointIndex, pool);
+    Connection connection = new Connection(this, pool);
     connections.add(connection);
     connection.start(exchange);
     InetSocketAddress address = target.endpoints().get(exchange.endpointIndex);

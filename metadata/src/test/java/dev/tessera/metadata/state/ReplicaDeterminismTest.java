@@ -157,8 +157,10 @@ class ReplicaDeterminismTest {
 
     /** Also fills the cache. */
     void compareCacheWithStore() {
-      assertThat(machine.readSnapshot((view, _) -> view.getAll(CACHED_ROWS)).toArray())
-          .isEqualTo(store.getAll(CACHED_ROWS).toArray());
+      assertThat(
+              machine.<Object[]>readSnapshot(
+                  (view, _) -> CACHED_ROWS.stream().map(view::get).toArray()))
+          .isEqualTo(CACHED_ROWS.stream().map(store::get).toArray());
     }
   }
 }

@@ -86,19 +86,4 @@ public record NodeReport(
         newSpeed,
         erasure);
   }
-
-  public NodeReport withErasure(ErasureReport newErasure) {
-    return new NodeReport(
-        groups,
-        blobs,
-        unreachableNodeIds,
-        slowDisk,
-        unready,
-        divergedReplica,
-        lostGroupIds,
-        metadataDisk,
-        lostHistory,
-        speed,
-        newErasure);
-  }
 }

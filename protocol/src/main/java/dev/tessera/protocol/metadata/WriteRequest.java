@@ -177,11 +177,6 @@ public record WriteRequest(
       return storedHash != 0
           && (storedHash ^ signatureHash) == (mayReuseId ? REUSED_CONNECTION_BIT : 0);
     }
-
-    public Invocation withKind(Kind newKind) {
-      return new Invocation(
-          hash, attemptNumber, callHash, newKind, hasUniqueId, response, signatureHash, mayReuseId);
-    }
   }
 
   public @Nullable Origin findOrigin(int mutationIndex) {

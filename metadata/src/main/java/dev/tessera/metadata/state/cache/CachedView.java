@@ -7,8 +7,6 @@ import dev.tessera.protocol.ObjectKey;
 import dev.tessera.protocol.metadata.EpochRecord;
 import dev.tessera.protocol.metadata.ObjectPage;
 import dev.tessera.protocol.metadata.Query;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,15 +37,6 @@ public record CachedView(
       cache.fillRow(key, value, version);
     }
     return value;
-  }
-
-  @Override
-  public List<byte @Nullable []> getAll(List<byte[]> keys) {
-    List<byte @Nullable []> values = new ArrayList<>(keys.size());
-    for (byte[] key : keys) {
-      values.add(get(key));
-    }
-    return values;
   }
 
   @Override

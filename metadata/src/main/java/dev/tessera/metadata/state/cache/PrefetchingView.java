@@ -102,11 +102,6 @@ public final class PrefetchingView implements KeyValueView, AutoCloseable {
   }
 
   @Override
-  public List<byte @Nullable []> getAll(List<byte[]> rows) {
-    return rows.stream().<byte @Nullable []>map(this::get).toList();
-  }
-
-  @Override
   public Cursor openCursor(byte[] start, byte[] end) {
     return view.openCursor(start, end);
   }

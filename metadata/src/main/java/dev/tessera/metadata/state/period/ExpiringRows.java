@@ -52,11 +52,6 @@ public final class ExpiringRows implements KeyValueView {
     return null;
   }
 
-  @Override
-  public List<byte @Nullable []> getAll(List<byte[]> keys) {
-    return keys.stream().<byte @Nullable []>map(this::get).toList();
-  }
-
   /** A cursor that starts in the call table ends with that table at the latest. */
   @Override
   public Cursor openCursor(byte[] start, byte[] end) {

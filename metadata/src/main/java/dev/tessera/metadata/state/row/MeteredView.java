@@ -1,7 +1,6 @@
 package dev.tessera.metadata.state.row;
 
 import dev.tessera.disk.KeyValueView;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the bytes of the keys and values of the rows that are read from a view. */
@@ -22,11 +21,6 @@ public final class MeteredView implements KeyValueView {
     byte[] value = view.get(key);
     byteCount += value == null ? 0 : key.length + value.length;
     return value;
-  }
-
-  @Override
-  public List<byte @Nullable []> getAll(List<byte[]> keys) {
-    return keys.stream().<byte @Nullable []>map(this::get).toList();
   }
 
   @Override

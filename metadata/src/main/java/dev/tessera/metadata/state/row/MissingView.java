@@ -1,7 +1,6 @@
 package dev.tessera.metadata.state.row;
 
 import dev.tessera.disk.KeyValueView;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +29,6 @@ public final class MissingView implements KeyValueView {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    throw new CacheMissException();
-  }
-
-  @Override
-  public List<byte @Nullable []> getAll(List<byte[]> keys) {
     throw new CacheMissException();
   }
 

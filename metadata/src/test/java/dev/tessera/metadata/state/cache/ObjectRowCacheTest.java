@@ -53,12 +53,9 @@ class ObjectRowCacheTest {
       }
       long snapshotVersion = version;
       for (KeyValueStore.Snapshot snapshot : snapshots) {
-        assertThat(
-                generation
-                    .wrapView(snapshot, snapshotVersion--, RECORD, true)
-                    .getAll(ROWS)
-                    .toArray())
-            .isEqualTo(snapshot.getAll(ROWS).toArray());
+        KeyValueView view = generation.wrapView(snapshot, snapshotVersion--, RECORD, true);
+        assertThat(ROWS.stream().map(view::get).toArray())
+            .isEqualTo(ROWS.stream().map(snapshot::get).toArray());
       }
     }
   }
@@ -70,11 +67,11 @@ class ObjectRowCacheTest {
     CacheGeneration generation = cache.startGeneration(0);
     generation.addBatch(5, changes);
     // The store lacks the row, so a value can only come from the cache.
-    assertThat(generation.wrapView(store, 5, RECORD, false).getAll(ROWS).getFirst())
+    assertThat(generation.wrapView(store, 5, RECORD, false).get(ROWS.getFirst()))
         .containsExactly(7);
-    assertThat(generation.wrapView(store, 4, RECORD, false).getAll(ROWS).getFirst()).isNull();
-    assertThat(generation.wrapView(store, 6, RECORD, false).getAll(ROWS).getFirst()).isNull();
-    assertThat(cache.startGeneration(5).wrapView(store, 5, RECORD, false).getAll(ROWS).getFirst())
+    assertThat(generation.wrapView(store, 4, RECORD, false).get(ROWS.getFirst())).isNull();
+    assertThat(generation.wrapView(store, 6, RECORD, false).get(ROWS.getFirst())).isNull();
+    assertThat(cache.startGeneration(5).wrapView(store, 5, RECORD, false).get(ROWS.getFirst()))
         .isNull();
   }
 

@@ -123,11 +123,6 @@ class PrefetchingViewTest {
     }
 
     @Override
-    public List<byte @Nullable []> getAll(List<byte[]> keys) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
     public Cursor openCursor(byte[] start, byte[] end) {
       throw new UnsupportedOperationException();
     }
