@@ -2,25 +2,17 @@ package dev.tessera.loadtest.workload;
 
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.check.Checker;
-import dev.tessera.loadtest.client.Credentials;
 import dev.tessera.loadtest.client.HttpRequest;
 import dev.tessera.loadtest.client.HttpResponse;
-import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** A GET or HEAD of a name that is never written and sorts directly after that of {@code key}. */
-final class MissingKeyRequest implements Request {
+final class MissingKeyRequest extends KeyRequest {
   private static final String SUFFIX = ".xmp";
 
-  private final DataSet dataSet;
-  private final Operation operation;
-  private final int key;
   private boolean isFound;
 
   MissingKeyRequest(DataSet dataSet, Operation operation, int key) {
-    this.dataSet = dataSet;
-    this.operation = operation;
-    this.key = key;
+    super(dataSet, operation, key);
   }
 
   @Override
@@ -44,18 +36,8 @@ final class MissingKeyRequest implements Request {
   }
 
   @Override
-  public @Nullable Credentials drawSession(RandomGenerator random) {
-    return dataSet.drawSession(key, random);
-  }
-
-  @Override
-  public Operation getOperation() {
-    return operation;
-  }
-
-  @Override
   public String getName() {
-    return dataSet.catalog.formatName(key) + SUFFIX;
+    return super.getName() + SUFFIX;
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.tessera.loadtest.workload;
 
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.check.Checker;
-import dev.tessera.loadtest.client.Credentials;
 import dev.tessera.loadtest.client.HttpRequest;
 import dev.tessera.loadtest.client.HttpResponse;
 import dev.tessera.loadtest.client.Payload;
@@ -10,16 +9,12 @@ import dev.tessera.loadtest.data.ContentComparator;
 import dev.tessera.loadtest.data.Etag;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A GET, HEAD or conditional GET. The ETag identifies the version, and the body must match it. */
-final class ReadRequest implements Request {
+final class ReadRequest extends KeyRequest {
   static final int UNCONDITIONAL = -2;
 
-  private final DataSet dataSet;
-  private final Operation operation;
-  private final int key;
   private final int cachedVersion;
   private long startState;
   private int value;
@@ -28,9 +23,7 @@ final class ReadRequest implements Request {
 
   /** Creates a read that sends the ETag of {@code cachedVersion} in If-None-Match. */
   ReadRequest(DataSet dataSet, Operation operation, int key, int cachedVersion) {
-    this.dataSet = dataSet;
-    this.operation = operation;
-    this.key = key;
+    super(dataSet, operation, key);
     this.cachedVersion = cachedVersion;
   }
 
@@ -93,23 +86,8 @@ final class ReadRequest implements Request {
   }
 
   @Override
-  public @Nullable Credentials drawSession(RandomGenerator random) {
-    return dataSet.drawSession(key, random);
-  }
-
-  @Override
-  public Operation getOperation() {
-    return operation;
-  }
-
-  @Override
   public WriteOverlap findWriteOverlap(long startNanos) {
     return dataSet.findWriteOverlap(key, 1, startNanos);
-  }
-
-  @Override
-  public String getName() {
-    return dataSet.catalog.formatName(key);
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.tessera.loadtest.workload;
 import dev.tessera.loadtest.check.Anomaly;
 import dev.tessera.loadtest.check.Checker;
 import dev.tessera.loadtest.check.KeyState;
-import dev.tessera.loadtest.client.Credentials;
 import dev.tessera.loadtest.client.HttpRequest;
 import dev.tessera.loadtest.client.HttpResponse;
 import dev.tessera.loadtest.client.Payload;
@@ -11,25 +10,19 @@ import dev.tessera.loadtest.data.Content;
 import dev.tessera.loadtest.data.Etag;
 import dev.tessera.loadtest.data.HashingBody;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A PUT or DELETE. It is the key's only pending write from its creation to its end. */
-final class WriteRequest implements Request {
+final class WriteRequest extends KeyRequest {
   /** A data set with objects of this size is not hashed in advance, which would block the loop. */
   private static final int MIN_UNSIGNED_BYTES = 64 << 20;
 
-  final int key;
-  private final DataSet dataSet;
-  private final Operation operation;
   private final int value;
   private final Payload payload;
   private final @Nullable Supplier<Etag> etagSupplier;
 
   private WriteRequest(DataSet dataSet, Operation operation, int key) {
-    this.dataSet = dataSet;
-    this.operation = operation;
-    this.key = key;
+    super(dataSet, operation, key);
     boolean isDelete = operation == Operation.DELETE;
     value = isDelete ? Checker.ABSENT : KeyState.getNextPutVersion(dataSet.table.getState(key));
     Content content = dataSet.catalog.getContent(key, value);
@@ -98,21 +91,6 @@ final class WriteRequest implements Request {
   @Override
   public void onFailure() {
     dataSet.table.abandonWrite(key);
-  }
-
-  @Override
-  public @Nullable Credentials drawSession(RandomGenerator random) {
-    return dataSet.drawSession(key, random);
-  }
-
-  @Override
-  public Operation getOperation() {
-    return operation;
-  }
-
-  @Override
-  public String getName() {
-    return dataSet.catalog.formatName(key);
   }
 
   @Override

@@ -23,12 +23,10 @@ record BucketDocuments(Store store) {
       Request request, Bucket bucket, String name, @Nullable String value) {
     return store
         .bucketChanges()
-        .fetchDeadline(request)
-        .thenCompose(deadlineMillis ->
-            store
-                .bucketChanges()
-                .getRegistry(request)
-                .configureBucket(bucket, name, value, deadlineMillis))
+        .commitChange(
+            request,
+            (registry, deadlineMillis) ->
+                registry.configureBucket(bucket, name, value, deadlineMillis))
         .exceptionallyCompose(failure ->
             failedFuture(
                 RpcException.hasCode(failure, RpcException.Code.INVALID)

@@ -213,12 +213,10 @@ public record BucketOperations(
   private CompletableFuture<Optional<Bucket>> registerBucket(Request request, boolean enablesLock) {
     return store
         .bucketChanges()
-        .fetchDeadline(request)
-        .thenCompose(deadlineMillis ->
-            store
-                .bucketChanges()
-                .getRegistry(request)
-                .createBucket(request.head.bucket(), enablesLock, deadlineMillis));
+        .commitChange(
+            request,
+            (registry, deadlineMillis) ->
+                registry.createBucket(request.head.bucket(), enablesLock, deadlineMillis));
   }
 
   /** Proves that the bucket exists, without a coordinator if it is cached. */

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Orders a request's change of the coordinators' buckets, and makes it once per SDK call. */
@@ -43,6 +44,13 @@ public final class BucketChanges {
     this.rows = retries.getRows();
   }
 
+  /** Runs {@code change} with the registry and the deadline in milliseconds for {@code request}. */
+  public <T> CompletableFuture<T> commitChange(
+      Request request, BiFunction<BucketRegistry, Long, CompletableFuture<T>> change) {
+    return fetchDeadline(request)
+        .thenCompose(deadlineMillis -> change.apply(getRegistry(request), deadlineMillis));
+  }
+
   /**
    * Returns the coordinators' deadline for the change that {@code request} makes. The request may
    * have waited in a paused gateway until its client has continued elsewhere. So a group must
@@ -51,7 +59,7 @@ public final class BucketChanges {
    * <p>The same write before that reading lets an earlier request notice this one, should it get a
    * higher deadline.
    */
-  public CompletableFuture<Long> fetchDeadline(Request request) {
+  private CompletableFuture<Long> fetchDeadline(Request request) {
     // A stamp without an arrival time cannot follow the request's own first write for long.
     CompletableFuture<?> announced =
         hasArrivalTimes() ? checkOrder(request, /* isCheckOnly= */ false) : completedFuture(true);
@@ -103,7 +111,7 @@ public final class BucketChanges {
   }
 
   /** Returns the registry for the change that {@code request} makes, at most once per SDK call. */
-  public BucketRegistry getRegistry(Request request) {
+  private BucketRegistry getRegistry(Request request) {
     BucketRegistry attributed = registry.withActor(request.describeActor());
     Invocation invocation = findInvocation(request);
     return invocation == null
@@ -118,8 +126,9 @@ public final class BucketChanges {
 
   /** Deletes a bucket, or fails with the reason why it remains. */
   public CompletableFuture<?> deleteBucket(Request request, Bucket bucket) {
-    return fetchDeadline(request)
-        .thenCompose(deadlineMillis -> getRegistry(request).startDeletion(bucket, deadlineMillis))
+    return commitChange(
+            request,
+            (attributed, deadlineMillis) -> attributed.startDeletion(bucket, deadlineMillis))
         .thenCompose(
             started -> buckets.decideDeletion(started.orElseThrow(Failures::createNoSuchBucket)))
         .thenAccept(Failures::checkStatus);
