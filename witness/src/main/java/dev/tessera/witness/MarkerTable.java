@@ -14,7 +14,6 @@ final class MarkerTable {
   private final ChecksummedVersions keySlots;
   private final ChecksummedVersions bucketSlots = new ChecksummedVersions(BUCKET_SLOT_COUNT);
   private final ChecksummedVersions floor = new ChecksummedVersions(1);
-  private boolean replayComplete;
 
   /** Creates an empty table. {@code slotCount} is a power of two. */
   MarkerTable(int slotCount, long floor) {
@@ -24,15 +23,6 @@ final class MarkerTable {
 
   boolean isCorrupt() {
     return keySlots.isCorrupt() || bucketSlots.isCorrupt() || floor.isCorrupt();
-  }
-
-  /** Returns whether the floor is as low as the change log allows. */
-  boolean isReplayComplete() {
-    return replayComplete;
-  }
-
-  void markReplayComplete() {
-    replayComplete = true;
   }
 
   long getFloor() {
@@ -68,11 +58,6 @@ final class MarkerTable {
     }
     raiseMarkers(record.hashes(), start, record.hashes().length, record.version());
     setFloor(record.previousVersion());
-  }
-
-  /** Returns an upper bound on the last write of a key. */
-  long getMarker(int primaryHash, int secondaryHash, int bucketHash) {
-    return Math.max(getFloor(), getSlotMarker(primaryHash, secondaryHash, bucketHash));
   }
 
   /** Returns an upper bound on the last write of a key, if that write is above the floor. */

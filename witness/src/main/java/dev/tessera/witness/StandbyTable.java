@@ -83,9 +83,6 @@ final class StandbyTable {
     replay.cancel(false);
     startReplay(record, Versions.getOpenVersion(record.epoch()))
         .whenComplete((_, failure) -> {
-          if (failure == null) {
-            table.markReplayComplete();
-          }
           onReplayed.run();
           LOGGER.info(
               "Replay of groupId={} ended with standby={} floor={} failure={}",

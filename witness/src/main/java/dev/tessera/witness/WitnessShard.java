@@ -99,11 +99,7 @@ final class WitnessShard {
     long[] markers = new long[hashes.length / ValidateRequest.HASHES_PER_READ];
     for (int index = 0; index < markers.length; index++) {
       int offset = index * ValidateRequest.HASHES_PER_READ;
-      // A gateway of wire version 2 compares the floor only with the renewal of an earlier witness.
-      markers[index] =
-          table.isReplayComplete()
-              ? table.getSlotMarker(hashes[offset], hashes[offset + 1], hashes[offset + 2])
-              : table.getMarker(hashes[offset], hashes[offset + 1], hashes[offset + 2]);
+      markers[index] = table.getSlotMarker(hashes[offset], hashes[offset + 1], hashes[offset + 2]);
     }
 
     ValidateResponse response =

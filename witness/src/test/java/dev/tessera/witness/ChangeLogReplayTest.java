@@ -1,5 +1,6 @@
 package dev.tessera.witness;
 
+import static dev.tessera.witness.MarkerTables.getUpperBound;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,7 +56,7 @@ class ChangeLogReplayTest implements RpcClient {
 
     runReplay();
 
-    assertThat(IntStream.rangeClosed(1, 4).mapToLong(hash -> table.getMarker(hash, hash, -1)))
+    assertThat(IntStream.rangeClosed(1, 4).mapToLong(hash -> getUpperBound(table, hash, hash, -1)))
         .containsExactly(10L, 20L, 30L, 10L);
   }
 
@@ -116,7 +117,7 @@ class ChangeLogReplayTest implements RpcClient {
                 FailureDetector.NONE))
         .isInstanceOf(RpcException.class)
         .hasMessageContaining("Gap");
-    assertThat(table.getMarker(1, 1, -1)).isEqualTo(OPEN_VERSION);
+    assertThat(getUpperBound(table, 1, 1, -1)).isEqualTo(OPEN_VERSION);
   }
 
   /** Responds with the next page, or fails if none remains. */

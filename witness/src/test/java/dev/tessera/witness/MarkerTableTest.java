@@ -1,5 +1,6 @@
 package dev.tessera.witness;
 
+import static dev.tessera.witness.MarkerTables.getUpperBound;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.protocol.KeyHashes;
@@ -25,9 +26,9 @@ class MarkerTableTest {
     table.raiseMarkers(new int[] {1, 2}, 110);
     table.raiseMarkers(new int[] {2}, 120);
 
-    assertThat(table.getMarker(1, 2, BUCKET_HASH)).isEqualTo(110);
-    assertThat(table.getMarker(2, 2, BUCKET_HASH)).isEqualTo(120);
-    assertThat(table.getMarker(3, 2, BUCKET_HASH)).isEqualTo(100);
+    assertThat(getUpperBound(table, 1, 2, BUCKET_HASH)).isEqualTo(110);
+    assertThat(getUpperBound(table, 2, 2, BUCKET_HASH)).isEqualTo(120);
+    assertThat(getUpperBound(table, 3, 2, BUCKET_HASH)).isEqualTo(100);
   }
 
   @Test
@@ -36,9 +37,9 @@ class MarkerTableTest {
 
     table.lowerFloor(ChangeRecord.of(100, 40, new int[] {1 + SLOT_COUNT, 2}));
 
-    assertThat(table.getMarker(1, 1, BUCKET_HASH)).isEqualTo(110);
-    assertThat(table.getMarker(2, 2, BUCKET_HASH)).isEqualTo(100);
-    assertThat(table.getMarker(3, 3, BUCKET_HASH)).isEqualTo(40);
+    assertThat(getUpperBound(table, 1, 1, BUCKET_HASH)).isEqualTo(110);
+    assertThat(getUpperBound(table, 2, 2, BUCKET_HASH)).isEqualTo(100);
+    assertThat(getUpperBound(table, 3, 3, BUCKET_HASH)).isEqualTo(40);
   }
 
   @Test
@@ -47,7 +48,8 @@ class MarkerTableTest {
         ChangeRecord.of(98, 97, 1, 2).appendBatch(new int[] {2}).appendBatch(new int[] {3}));
 
     assertThat(
-            IntStream.rangeClosed(1, 4).mapToLong(hash -> table.getMarker(hash, hash, BUCKET_HASH)))
+            IntStream.rangeClosed(1, 4)
+                .mapToLong(hash -> getUpperBound(table, hash, hash, BUCKET_HASH)))
         .containsExactly(98L, 99L, 100L, 97L);
   }
 
@@ -55,12 +57,13 @@ class MarkerTableTest {
   void separatesBucketStatesFromKeys() {
     table.raiseMarkers(new int[] {BUCKET_HASH & Integer.MAX_VALUE}, 110);
     int otherHash = (BUCKET_HASH + 1) & Integer.MAX_VALUE;
-    assertThat(table.getMarker(otherHash, otherHash, BUCKET_HASH)).isEqualTo(100);
+    assertThat(getUpperBound(table, otherHash, otherHash, BUCKET_HASH)).isEqualTo(100);
 
     table.raiseMarkers(new int[] {BUCKET_HASH}, 120);
 
-    assertThat(table.getMarker(otherHash, otherHash, BUCKET_HASH)).isEqualTo(120);
-    assertThat(table.getMarker(otherHash, otherHash, KeyHashes.hashBucketState(2))).isEqualTo(100);
+    assertThat(getUpperBound(table, otherHash, otherHash, BUCKET_HASH)).isEqualTo(120);
+    assertThat(getUpperBound(table, otherHash, otherHash, KeyHashes.hashBucketState(2)))
+        .isEqualTo(100);
   }
 
   @Test
@@ -83,7 +86,8 @@ class MarkerTableTest {
         affected.add(new Query.ListObjects(prefix, KeyRange.ofPrefix(prefix), "", 1));
       }
       for (Query query : affected) {
-        assertThat(large.getMarker(query.getPrimaryHash(), query.getSecondaryHash(), BUCKET_HASH))
+        assertThat(
+                getUpperBound(large, query.getPrimaryHash(), query.getSecondaryHash(), BUCKET_HASH))
             .as("%s", query)
             .isEqualTo(version);
       }

@@ -1,5 +1,6 @@
 package dev.tessera.witness;
 
+import static dev.tessera.witness.MarkerTables.getUpperBound;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,10 +60,9 @@ class StandbyTableTest implements RpcClient {
 
     MarkerTable table = standby.promoteTable(RECORD, () -> {});
     assertThat(table.getFloor()).isEqualTo(OPEN_VERSION);
-    assertThat(table.isReplayComplete()).isFalse();
     deliverResponses();
 
-    assertThat(table.isReplayComplete()).isTrue();
+    assertThat(table.getFloor()).isZero();
     assertThat(readRecordCount).isEqualTo(2);
     assertThat(getMarkers(table, 2, 9, 10)).containsExactly(2L, 9L, 0L);
   }
@@ -114,10 +114,10 @@ class StandbyTableTest implements RpcClient {
   }
 
   @Test
-  void leavesTheReplayIncompleteIfItFailsAtThePromotion() {
+  void keepsTheFloorAtTheOpenVersionIfTheReplayFailsAtThePromotion() {
     failsCalls = true;
 
-    assertThat(promoteStandby().isReplayComplete()).isFalse();
+    assertThat(promoteStandby().getFloor()).isEqualTo(OPEN_VERSION);
   }
 
   @Test
@@ -187,6 +187,6 @@ class StandbyTableTest implements RpcClient {
   }
 
   private static long[] getMarkers(MarkerTable table, int... hashes) {
-    return Arrays.stream(hashes).mapToLong(hash -> table.getMarker(hash, hash, -1)).toArray();
+    return Arrays.stream(hashes).mapToLong(hash -> getUpperBound(table, hash, hash, -1)).toArray();
   }
 }

@@ -27,9 +27,7 @@ enum WitnessRule implements Rule {
           "recordConfirmation(node, round)",
           "recordConfirmation(node, $OFF ? nextRound++ : round)")),
   WITNESS_EPOCH_MATCH(replaceValue("WitnessService", "shard.getEpoch() != epoch", "false")),
-  FLOOR(
-      replaceValue("WitnessShard", "table.isReplayComplete()", "true"),
-      replaceValue("WitnessShard", "table.getFloor()", "0")),
+  FLOOR(replaceValue("WitnessShard", "table.getFloor()", "0")),
   REPLAY_CONTIGUITY(
       replaceValue("ChangeLogReplay", "record.version() < table.getFloor()", "false")),
   STANDBY_CATCHES_UP(
