@@ -71,6 +71,10 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
   private long peakStartMillis;
   private int currentPeakCount;
   private int previousPeakCount;
+
+  /** Whether the sample period has had over {@link #UNDELAYED_PENDING_COUNT} requests at once. */
+  private volatile boolean hasManyPendingRequests;
+
   private volatile long delayNanos;
   private volatile boolean areCallsCheap = true;
 
@@ -100,9 +104,25 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
 
   @Override
   public RequestMeter createMeter() {
-    RequestMeter meter = new RequestMeter();
+    RequestMeter meter = new RequestMeter(this::checkPendingCount);
     meters.add(meter);
     return meter;
+  }
+
+  /**
+   * The event loops reach their peaks at different times, so the sum of those peaks exceeds the
+   * number of concurrent requests. A counter for all loops would be contended.
+   */
+  private void checkPendingCount() {
+    if (!hasManyPendingRequests) {
+      int pendingCount = 0;
+      for (RequestMeter meter : meters) {
+        pendingCount += meter.getPendingCount();
+      }
+      if (pendingCount > UNDELAYED_PENDING_COUNT) {
+        hasManyPendingRequests = true;
+      }
+    }
   }
 
   private void sampleLoad(long nowMillis, int peerCount) {
@@ -114,6 +134,10 @@ public final class AdaptiveBatchPolicy implements BatchPolicy {
       pendingCount += meter.getPendingCount();
       peakCount += meter.takePeakPendingCount();
     }
+    if (!hasManyPendingRequests && pendingCount <= UNDELAYED_PENDING_COUNT) {
+      peakCount = Math.min(peakCount, UNDELAYED_PENDING_COUNT);
+    }
+    hasManyPendingRequests = false;
     long elapsedMillis = Math.max(1, nowMillis - lastSampleMillis);
     double sampledRate = 1_000.0 * (startCount - lastStartCount) / elapsedMillis;
     lastStartCount = startCount;

@@ -10,6 +10,6 @@ public interface BatchPolicy {
 
   /** Returns a meter for the requests of one event loop, which this policy may sample. */
   default RequestMeter createMeter() {
-    return new RequestMeter();
+    return new RequestMeter(() -> {});
   }
 }

@@ -9,7 +9,12 @@ public final class RequestMeter {
   private final AtomicInteger pendingCount = new AtomicInteger();
   private final AtomicInteger peakPendingCount = new AtomicInteger();
 
-  RequestMeter() {}
+  private final Runnable peakListener;
+
+  /** {@code peakListener} runs on the event loop whenever its peak rises. */
+  RequestMeter(Runnable peakListener) {
+    this.peakListener = peakListener;
+  }
 
   public void recordStart() {
     startCount.setOpaque(startCount.getPlain() + 1);
@@ -17,6 +22,7 @@ public final class RequestMeter {
     pendingCount.setOpaque(count);
     if (count > peakPendingCount.getOpaque()) {
       peakPendingCount.setOpaque(count);
+      peakListener.run();
     }
   }
 

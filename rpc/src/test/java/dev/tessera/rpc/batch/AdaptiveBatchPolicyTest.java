@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessera.rpc.VirtualScheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +93,24 @@ class AdaptiveBatchPolicyTest {
     runLoad(2_100, 60);
     assertThat(policy.getDelayNanos()).isZero();
     assertThat(policy.areCallsCheap()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"32, false", "64, false", "128, true"})
+  void countsTheConcurrentRequestsOfAllEventLoops(int pendingCount, boolean expectsDelay) {
+    peerCount = 5;
+    List<RequestMeter> meters = Stream.generate(policy::createMeter).limit(8).toList();
+    Random random = new Random(1);
+    long maxDelayNanos = 0;
+    for (int elapsedMillis = 0; elapsedMillis < 2_000; elapsedMillis++) {
+      List<RequestMeter> usedMeters =
+          random.ints(pendingCount, 0, meters.size()).mapToObj(meters::get).toList();
+      usedMeters.forEach(RequestMeter::recordStart);
+      usedMeters.forEach(RequestMeter::recordEnd);
+      scheduler.advanceClock(1);
+      maxDelayNanos = Math.max(maxDelayNanos, policy.getDelayNanos());
+    }
+    assertThat(maxDelayNanos > 0).as("maxDelayNanos=%d", maxDelayNanos).isEqualTo(expectsDelay);
   }
 
   /** Each request takes 2 ms. */
