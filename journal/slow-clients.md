@@ -24,6 +24,20 @@ An upload reserved a whole block before its first byte, and a download kept its 
 
 The 10,000 moved about 155 MB/s each way, and the gateway's resident memory peaked at 4.1 GiB. No run was long enough to complete a slow transfer.
 
+## Read-ahead for slow downloads
+
+A client below 3.5 MB/s got one slice at a time, so each slice added a round trip to storage. [Under saturation](writes-under-saturation.md#a-later-check) that cost 0.5 s for each MB.
+It now has at least one slice read ahead, while under a quarter of the budget is in use. In virtual time, with reads of 200 ms and an object of 16 MiB:
+
+| The client's rate, KB/s | Waiting for storage before, s | Now |
+|--:|--:|---|
+| 32 | 43.0 | The first read only |
+| 256 | 11.6 | The same |
+| 1,024 and 2,048 | 3.6 | The same |
+
+Read-ahead doubles a slow download's memory, so half as many would fit, and the others would fall back to 64 KiB for each round trip. The slices therefore shrink from an eighth of the budget on, down to 64 KiB.
+A gateway with a heap of 4 GiB then reads ahead for about 1,000 slow downloads; that is arithmetic. `ConcurrentTransfersTest` has both cases.
+
 ## Bulk uploads
 
 **A burst of 1,024 uploads still gets 503s.** Two rules against late writes limit how long an upload may queue: 10 s unread within its last 16 MiB, and 5 s from its last byte to its commit.

@@ -93,4 +93,4 @@ A second run under the flood timed each `recv`, and took the arrival of its data
 | 23.2 | 37.9 | 25.6 | 11.8 | 0.7 | 90 | 0.9 |
 
 The client was not starved, and no download stalled: each waited for its gateway many times. By the code, `Download` reads nothing ahead for a [slow client](slow-clients.md), so every slice adds a round trip to storage, which saturation stretches to 0.1 s or more.
-The gateway's side of these waits was not timed. This is KI-105. Reading one slice ahead while memory is free would hide the round trips, and was not tried.
+The gateway's side of these waits was not timed. This was KI-105, which [read-ahead for slow clients](slow-clients.md#read-ahead-for-slow-downloads) has fixed.

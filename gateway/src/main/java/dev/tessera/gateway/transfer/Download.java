@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Streams a range of an object to a connection. It never waits for memory: a fast client gets large
- * slices that are read ahead, and any other gets one slice at a time, which is small if memory is
- * scarce (journal/slow-clients.md).
+ * slices that are read ahead. Any other gets slices that last it a second, with one read ahead, or
+ * small ones without read-ahead if memory is scarce (journal/slow-clients.md).
  */
 public final class Download implements ResponseStream {
   /**
@@ -58,7 +58,7 @@ public final class Download implements ResponseStream {
    */
   private static final double MAX_ZERO_COPY_UTILIZATION = 0.5;
 
-  /** Below this utilization of the budget, a slow client gets slices that last it this long. */
+  /** Below this utilization of the budget, a slow client gets read-ahead and long slices. */
   private static final double MAX_SLOW_SLICE_UTILIZATION = 0.25;
 
   private static final long SLOW_SLICE_MILLIS = 1_000;
@@ -199,14 +199,25 @@ public final class Download implements ResponseStream {
         break;
       }
     }
-    if (prefetches.isEmpty()
-        && slow
-        && slowSliceBytes > MAX_UNRESERVED_BYTES
-        && budget.getUtilization() < MAX_SLOW_SLICE_UTILIZATION) {
-      tryPrefetchReserved(slowSliceBytes);
+    if (slow) {
+      prefetchSlowSlices();
     }
     if (prefetches.isEmpty()) {
       prefetchSlice(reader.takeNextSlice(MAX_UNRESERVED_BYTES), null);
+    }
+  }
+
+  /** Slices shrink before the limit, so that all slow clients share it. */
+  private void prefetchSlowSlices() {
+    while (!reader.isFinished() && prefetches.size() < MAX_PREFETCHED_SLICES) {
+      double freeShare = 1 - budget.getUtilization() / MAX_SLOW_SLICE_UTILIZATION;
+      int sliceBytes =
+          Math.max(MAX_UNRESERVED_BYTES, (int) (slowSliceBytes * Math.min(1, 2 * freeShare)));
+      // Half a slice must follow the next buffer, because the last slice of a blob may be short.
+      boolean isAhead = prefetches.size() > 1 && prefetchedBytes >= sliceBytes * 3 / 2;
+      if (freeShare <= 0 || isAhead || !tryPrefetchReserved(sliceBytes)) {
+        return;
+      }
     }
   }
 

@@ -32,6 +32,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uploads and downloads that compete for budgets of 32 MiB, in virtual time. */
 class ConcurrentTransfersTest {
@@ -191,6 +193,34 @@ class ConcurrentTransfersTest {
 
     // Each blob of 4 MiB has five slices.
     assertThat(storage.readCount).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {32, 256, 1_024, 2_048})
+  void hidesTheLatencyOfSaturatedStorageFromASlowDownload(int bytesPerMilli) {
+    Content content = waitForResult(startUpload(16 * MIB, FAST_BYTES_PER_MILLI));
+    storage.readLatencyMillis = 200;
+    long startMillis = createResources().getMillis();
+
+    assertThat(waitForResult(startDownload(content, 0, 16 * MIB, bytesPerMilli))).isTrue();
+
+    long waitMillis = createResources().getMillis() - startMillis - 16 * MIB / bytesPerMilli;
+    assertThat(waitMillis).as("only the first read delays the client").isBetween(200L, 250L);
+  }
+
+  @Test
+  void sharesTheReadAheadAmongSlowDownloads() {
+    Content content = waitForResult(startUpload(40 * MIB, FAST_BYTES_PER_MILLI));
+    storage.readLatencyMillis = 100;
+    long startMillis = createResources().getMillis();
+
+    // Full slices for all would take 2.5 times the 8 MiB of slow clients.
+    var downloads =
+        Stream.generate(() -> startDownload(content, 0, 40 * MIB, 1_024)).limit(12).toList();
+    downloads.forEach(download -> assertThat(waitForResult(download)).isTrue());
+
+    long transferMillis = 40 * MIB / 1_024;
+    assertThat(createResources().getMillis() - startMillis).isLessThan(transferMillis * 11 / 10);
   }
 
   @Test
@@ -355,6 +385,7 @@ class ConcurrentTransfersTest {
   private final class Storage implements BlobClient {
     final List<byte[]> blobs = new ArrayList<>();
     long latencyMillis = 5;
+    long readLatencyMillis = 1;
     long peakInFlightBytes;
     int readCount;
     long writtenBytes;
@@ -406,7 +437,7 @@ class ConcurrentTransfersTest {
     @Override
     public CompletableFuture<ByteBuf> readBlob(BlobRef blob, int offset, int length) {
       readCount++;
-      return supplyAfter(1, () -> createBuffer(blobs.get((int) blob.id()), offset, length));
+      return supplyAfter(readLatencyMillis, () -> createBuffer(blobs.get((int) blob.id()), offset, length));
     }
 
     @Override
