@@ -18,6 +18,7 @@ import dev.tessera.rpc.netty.EventLoops;
 import dev.tessera.rpc.netty.NettyScheduler;
 import dev.tessera.s3.server.S3Server;
 import dev.tessera.s3.server.ServerSettings;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -156,6 +157,10 @@ public final class Gateway implements AutoCloseable {
             () -> new RequestRecorder(metrics, settings.accessLog(), slowRequests, sampler));
     server = started;
     Gauge.builder("tessera.s3.connections", started::getConnectionCount).register(metrics);
+    Gauge.builder("tessera.s3.queued.requests", started::getWaitingRequestCount).register(metrics);
+    FunctionCounter.builder(
+            "tessera.s3.queued.requests.shed", started, S3Server::getShedRequestCount)
+        .register(metrics);
     Gauge.builder("tessera.s3.transfer.buffer.bytes", budgets::getReservedBytes).register(metrics);
     return started.getAddress();
   }

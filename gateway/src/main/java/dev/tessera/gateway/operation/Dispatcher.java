@@ -217,6 +217,7 @@ public final class Dispatcher implements RequestHandler {
   }
 
   private void authorizeAndStart(Request request) {
+    request.exchange.recordUser(request.hashUser());
     Operation operation = routeRequest(request);
     if (operation == Operation.CREATE_BUCKET && BucketOperations.canOnlyUseBucket(request)) {
       sendOutcome(request, buckets.rejectCreation(request));

@@ -437,7 +437,8 @@ class ConcurrentTransfersTest {
     @Override
     public CompletableFuture<ByteBuf> readBlob(BlobRef blob, int offset, int length) {
       readCount++;
-      return supplyAfter(readLatencyMillis, () -> createBuffer(blobs.get((int) blob.id()), offset, length));
+      return supplyAfter(
+          readLatencyMillis, () -> createBuffer(blobs.get((int) blob.id()), offset, length));
     }
 
     @Override

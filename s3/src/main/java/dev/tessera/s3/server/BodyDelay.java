@@ -24,6 +24,26 @@ final class BodyDelay {
   /** When the first hold or stall began, or any earlier time while there is none. */
   private long firstWaitNanos;
 
+  /** The part of {@link #heldNanos} in the {@link ArrivalQueue}, and its end. */
+  private long queuedNanos;
+
+  private long queueEndNanos;
+
+  /** The request has waited undecoded for {@code nanos}. Call it first. */
+  void recordQueueWait(long nanos, long nowNanos) {
+    recordHold(nanos, nowNanos);
+    queuedNanos = heldNanos;
+    queueEndNanos = nowNanos;
+  }
+
+  /** The last byte had arrived by {@code arrivalNanos}, so the later queue wait delayed nothing. */
+  void recordArrival(long arrivalNanos) {
+    long excessNanos = Math.clamp(queueEndNanos - arrivalNanos, 0, queuedNanos);
+    queuedNanos -= excessNanos;
+    queueEndNanos -= excessNanos;
+    heldNanos -= excessNanos;
+  }
+
   /** The gateway has not read the socket for {@code nanos}, because the body was not consumed. */
   void recordHold(long nanos, long nowNanos) {
     recordWaits(heldNanos + (nanos >= MIN_HOLD_NANOS ? nanos : 0), stalledNanos, nowNanos);

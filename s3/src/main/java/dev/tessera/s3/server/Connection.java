@@ -34,11 +34,12 @@ import org.slf4j.LoggerFactory;
  * Serves the requests of one HTTP connection in order. It reads only as fast as the handler
  * consumes the body, and pulls a response only as fast as the client receives it.
  */
-final class Connection extends ChannelInboundHandlerAdapter implements RequestDecoder.Listener {
+final class Connection extends ChannelInboundHandlerAdapter
+    implements RequestDecoder.Listener, ArrivalQueue.Client {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
 
-  /** A connection without an active permit keeps no longer head until its rejection is due. */
-  private static final int MAX_WAITING_HEAD_BYTES = 4 << 10;
+  /** A waiting request reads this much. Suspending the reads would cost two system calls. */
+  private static final int MAX_WAITING_INPUT_BYTES = 16 << 10;
 
   /** After an early response, a body up to this size is discarded to keep the connection. */
   private static final long MAX_DISCARDED_BYTES = 1 << 20;
@@ -66,6 +67,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
 
   /** Null unless a body is incomplete. */
   private @Nullable ReceiveWatermark watermark;
+
+  /** Null unless the input waits in the loop's queue. */
+  private ArrivalQueue.@Nullable Waiter waiter;
+
+  /** How long the next head has waited there. */
+  private long queuedNanos;
+
+  /** The user of the last authenticated request. */
+  private int userHash;
 
   /** From the current head, which is read while it is still in the CPU caches. */
   private boolean requestsKeepAlive;
@@ -127,25 +137,92 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     decoder.addInput((ByteBuf) message);
-    if (slot == null || (!overLimit && slot.tryActivate())) {
+    if (waiter != null) {
+      waiter.setBufferBytes(decoder.getBufferBytes());
+    } else if (isIdle()) {
+      admitRequest();
+    } else if (isDiscardingBody()) {
+      decodeRejectedRequest();
+      if (decoder.hasInput()) {
+        decodeOrRejectInput();
+      }
+    } else {
+      decodeOrRejectInput();
+    }
+  }
+
+  /** Returns whether the connection is between two requests, and holds no active permit. */
+  private boolean isIdle() {
+    return exchange == null && !overLimit && slot != null && slot.isIdle() && !slot.isActive();
+  }
+
+  /** Returns whether the body of a shed request is arriving, which needs no permit. */
+  private boolean isDiscardingBody() {
+    return exchange != null && exchange.isShed && !exchange.getBody().isReceived();
+  }
+
+  private void admitRequest() {
+    if (loop.arrivals.tryStart(this)) {
       decodeInput();
       return;
     }
-    // Without a permit to keep input, only a complete head can get a response.
-    boolean isFirstInput = exchange == null && !overLimit && slot.isIdle();
+    waiter = loop.arrivals.addWaiter(this, userHash);
+    if (waiter != null) {
+      requireNonNull(slot).recordProgress();
+      if (loop.arrivals.isMemoryLow()) {
+        decoder.compactInput();
+      }
+      waiter.setBufferBytes(decoder.getBufferBytes());
+    }
+  }
+
+  private void decodeOrRejectInput() {
+    if (slot == null || (!overLimit && slot.tryActivate())) {
+      decodeInput();
+    } else {
+      rejectInput();
+    }
+  }
+
+  /** An evicted connection needs no permit, because it only closes. */
+  @Override
+  public boolean tryActivate() {
+    return requireNonNull(slot).tryActivate() || !isConnected();
+  }
+
+  @Override
+  public void startRequest(long waitNanos) {
+    waiter = null;
+    queuedNanos = waitNanos;
+    resumeDecoding();
+  }
+
+  @Override
+  public void rejectRequest() {
+    waiter = null;
+    try {
+      rejectInput();
+      updateReading();
+    } catch (RuntimeException defect) {
+      closeOnFailure(defect);
+    }
+  }
+
+  /** Without a permit to keep input, only a complete head can get a response. */
+  private void rejectInput() {
+    boolean wasIdle = isIdle();
     overLimit = true;
     Exchange rejected = exchange == null && isConnected() ? decodeRejectedRequest() : null;
-    if (rejected != null && isFirstInput && canOutlastRejection(rejected)) {
+    if (rejected != null && wasIdle && !decoder.hasInput()) {
       // A new connection would cost a TLS handshake, which is many times the cost of a request.
       overLimit = false;
-      rejected.getBody().abortReads(DISCONNECTED);
-      loop.scheduleRejection(() -> rejectOverLimit(rejected));
-      return;
+      rejected.isShed = true;
+    } else {
+      decoder.discardInput();
     }
-    decoder.discardInput();
     if (rejected != null) {
       rejectOverLimit(rejected);
-    } else if (exchange == null) {
+    } else if (exchange == null || exchange.isShed) {
       channel.close();
     }
   }
@@ -157,13 +234,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
       hasProgressed = decoder.decodeNext();
     }
     return exchange == null || exchange.responseStarted ? null : exchange;
-  }
-
-  /** Returns whether the connection holds as little as an idle one while {@code rejected} waits. */
-  private boolean canOutlastRejection(Exchange rejected) {
-    return rejected.getBody().isReceived()
-        && !decoder.hasInput()
-        && rejected.getRequest().headers().getBufferLength() <= MAX_WAITING_HEAD_BYTES;
   }
 
   @Override
@@ -221,7 +291,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     requireNonNull(timeoutCheck).cancel(false);
-
+    if (waiter != null) {
+      waiter.cancel();
+      waiter = null;
+    }
     decoder.discardInput();
     if (exchange != null) {
       exchange.getBody().abortReads(DISCONNECTED);
@@ -265,6 +338,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     }
   }
 
+  void recordUser(int hash) {
+    userHash = hash;
+  }
+
   /** The first context skips the TLS handler, which would keep the socket for up to 3 s. */
   void closeImmediately() {
     if (channel.isOpen()) {
@@ -281,7 +358,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   }
 
   void closeIfIdle() {
-    if (exchange == null) {
+    if (exchange == null && waiter == null) {
       channel.close();
     }
   }
@@ -304,7 +381,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     } else if (slot != null && !decoder.hasInput()) {
       slot.deactivate();
     }
-    boolean shouldRead = !suspended && (exchange == null || !exchange.getBody().isQueueFull());
+    boolean shouldRead =
+        !suspended
+            && (exchange == null || !exchange.getBody().isQueueFull())
+            && (waiter == null || decoder.getInputBytes() < MAX_WAITING_INPUT_BYTES);
     if (shouldRead != reading) {
       reading = shouldRead;
       if (!shouldRead) {
@@ -479,7 +559,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   }
 
   private boolean isMovable() {
-    return exchange == null && !suspended;
+    return exchange == null && !suspended && waiter == null;
   }
 
   /** Runs {@code task} on the connection's loop, even if that changes meanwhile. */
@@ -519,7 +599,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
     rejectRequest(
         started,
         (isSdkWrite ? S3Error.REQUEST_THROTTLED : S3Error.SLOW_DOWN)
-            .withMessage("The server has reached its connection limit."));
+            .withMessage("The server is overloaded, or has reached its connection limit."));
   }
 
   @Override
@@ -538,6 +618,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
             head,
             new RequestBody(this, head, bodyLength, channel.alloc()),
             loop.createRequestId());
+    if (queuedNanos > 0 && bodyLength != 0) {
+      exchange.recordQueueWait(queuedNanos);
+      readStopNanos = System.nanoTime();
+    }
+    queuedNanos = 0;
     return exchange;
   }
 
@@ -600,6 +685,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements RequestDe
   private Wait getWait(boolean hasUnsentBytes) {
     if (writing) {
       return Wait.SENDING;
+    } else if (waiter != null) {
+      return Wait.NONE;
     } else if (exchange == null || exchange.responseWritten) {
       return hasUnsentBytes ? Wait.SENDING : Wait.HEAD;
     }

@@ -29,6 +29,9 @@ final class ConnectionLimiter {
    */
   private static final int LIMIT_TO_UNAUTHENTICATED_RATIO = 8;
 
+  /** Idle connections leave this fraction of the active permits to new ones, as a divisor. */
+  private static final int RESERVED_PERMIT_DIVISOR = 16;
+
   /** Bounds the time that a flood of connections spends on scans of all slots. */
   private static final long MIN_SCAN_INTERVAL_MILLIS = 250;
 
@@ -74,9 +77,14 @@ final class ConnectionLimiter {
     return slot;
   }
 
-  /** Returns false if the active limit is reached and no active connection can be evicted. */
-  boolean tryAcquireActivePermit() {
-    if (activePermits.tryAcquire()) {
+  /**
+   * Returns false if the active limit is reached and no active connection can be evicted.
+   *
+   * @param isIdle whether the permit is for an idle connection, whose request can wait
+   */
+  boolean tryAcquireActivePermit(boolean isIdle) {
+    int reservedCount = isIdle ? maxActiveConnections / RESERVED_PERMIT_DIVISOR : 0;
+    if (activePermits.availablePermits() > reservedCount && activePermits.tryAcquire()) {
       return true;
     }
     synchronized (this) {

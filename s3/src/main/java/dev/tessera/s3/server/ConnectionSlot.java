@@ -45,7 +45,7 @@ final class ConnectionSlot {
   boolean tryActivate() {
     if (active) {
       return true;
-    } else if (isEvicted() || !limiter.tryAcquireActivePermit()) {
+    } else if (isEvicted() || !limiter.tryAcquireActivePermit(isIdle())) {
       return false;
     }
     synchronized (this) {
@@ -127,7 +127,7 @@ final class ConnectionSlot {
     }
   }
 
-  private void recordProgress() {
+  synchronized void recordProgress() {
     progressMillis = limiter.getMillis();
     bytesSinceProgress = 0;
   }

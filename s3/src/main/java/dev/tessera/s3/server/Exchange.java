@@ -37,6 +37,9 @@ public final class Exchange {
   boolean keepAlive;
   boolean isSuspended;
 
+  /** Whether the request was rejected without an active permit, and its connection stays open. */
+  boolean isShed;
+
   /** Whether the request fits the heap that the limit of idle connections leaves for each. */
   boolean isSmall;
 
@@ -75,6 +78,11 @@ public final class Exchange {
     return connection.getRemoteAddress();
   }
 
+  /** Notes the request's user, in whose turn the connection's next request waits at an overload. */
+  public void recordUser(int userHash) {
+    connection.recordUser(userHash);
+  }
+
   /** Returns whether another request has preceded this one on its connection. */
   public boolean reusesConnection() {
     return reusesConnection;
@@ -99,9 +107,14 @@ public final class Exchange {
    * response or a disconnect, even one that the loop has not processed yet.
    */
   public long pollArrivalNanos() {
-    return !responseStarted && isConnected()
-        ? connection.getSocket().pollArrivalNanos()
-        : DISCONNECTED;
+    long arrivalNanos =
+        !responseStarted && isConnected()
+            ? connection.getSocket().pollArrivalNanos()
+            : DISCONNECTED;
+    if (arrivalNanos != DISCONNECTED && bodyDelay != null && body.isReceived()) {
+      bodyDelay.recordArrival(arrivalNanos);
+    }
+    return arrivalNanos;
   }
 
   /** Returns the {@link BodyDelay} of that arrival. Call it after a poll. */
@@ -116,6 +129,11 @@ public final class Exchange {
   /** The gateway has not read the socket for {@code nanos}, because the body was not consumed. */
   void recordHold(long nanos) {
     getBodyDelay().recordHold(nanos, System.nanoTime());
+  }
+
+  /** The request has waited undecoded for {@code nanos}, until now. */
+  void recordQueueWait(long nanos) {
+    getBodyDelay().recordQueueWait(nanos, System.nanoTime());
   }
 
   void recordContent(int byteCount, LoopStalls stalls) {

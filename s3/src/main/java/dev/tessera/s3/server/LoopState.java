@@ -14,26 +14,25 @@ import java.util.function.LongSupplier;
 final class LoopState {
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
-  /**
-   * A rejection takes about 12 us, so those of an overloaded loop take about a tenth of its time.
-   */
-  private static final long REJECTION_INTERVAL_NANOS = 125_000;
-
-  private static final long MAX_REJECTION_DELAY_NANOS = 1_000_000_000;
-
   final RequestHandler handler;
   final EventLoop eventLoop;
   final int index;
   final LongSupplier busyNanos;
+  final ArrivalQueue arrivals;
   final ResponseEncoder encoder = new ResponseEncoder();
   final LoopStalls stalls = new LoopStalls(System.nanoTime());
   private final AtomicLong requestCount = new AtomicLong();
   private final AtomicLong servedConnectionCount = new AtomicLong();
   private final long firstRequestId = new SecureRandom().nextLong();
   private final Queue<Channel> unflushedChannels = new ArrayDeque<>();
-  private long nextRejectionNanos = System.nanoTime();
 
-  LoopState(RequestHandler handler, EventLoop eventLoop, int index, LongSupplier busyNanos) {
+  LoopState(
+      RequestHandler handler,
+      EventLoop eventLoop,
+      int index,
+      LongSupplier busyNanos,
+      ArrivalQueue.Totals arrivalTotals) {
+    this.arrivals = new ArrivalQueue(eventLoop, arrivalTotals);
     this.busyNanos = busyNanos;
     this.eventLoop = eventLoop;
     this.index = index;
@@ -49,18 +48,6 @@ final class LoopState {
     long count = requestCount.getPlain();
     requestCount.setOpaque(count + 1);
     return HEX.toHexDigits(firstRequestId + count);
-  }
-
-  /**
-   * Runs {@code rejection} at once, unless the loop rejects thousands of requests a second. A
-   * client that does not back off sends its next request when it is rejected, and answering those
-   * at once would leave no time for the others.
-   */
-  void scheduleRejection(Runnable rejection) {
-    long nowNanos = System.nanoTime();
-    long delayNanos = Math.clamp(nextRejectionNanos - nowNanos, 0, MAX_REJECTION_DELAY_NANOS);
-    nextRejectionNanos = nowNanos + delayNanos + REJECTION_INTERVAL_NANOS;
-    eventLoop.schedule(rejection, delayNanos, TimeUnit.NANOSECONDS);
   }
 
   /** Consecutive sends find the kernel's code and data in the CPU caches. */

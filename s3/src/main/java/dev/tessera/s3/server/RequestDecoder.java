@@ -100,6 +100,22 @@ final class RequestDecoder {
     return input.isReadable();
   }
 
+  int getInputBytes() {
+    return input.readableBytes();
+  }
+
+  /** Returns the memory that the input retains. */
+  int getBufferBytes() {
+    return input.capacity();
+  }
+
+  /** Replaces the input with a copy, because even one byte retains its whole receive buffer. */
+  void compactInput() {
+    ByteBuf copy = input.copy();
+    input.release();
+    input = copy;
+  }
+
   /** Returns the bytes of the current body or chunk that are not in the input yet. */
   long getMissingByteCount() {
     return state == State.CONTENT || state == State.CHUNK_CONTENT

@@ -46,6 +46,9 @@ public final class S3Server implements AutoCloseable {
    */
   private static final int MAX_REJECTED_CONNECTIONS = 256;
 
+  /** The input of all waiting requests, for each active permit: 1/16 of the heap size in all. */
+  private static final int WAITING_BYTES_PER_PERMIT = 16 << 10;
+
   /** A busy keep-alive connection learns of a drain from its next response within this time. */
   private static final long DRAIN_IDLE_MILLIS = 1000;
 
@@ -63,6 +66,7 @@ public final class S3Server implements AutoCloseable {
   private final Future<?> balancing;
   private final ChannelGroup connections;
   private final ConnectionLimiter limiter;
+  private final ArrivalQueue.Totals arrivalTotals;
   private final Semaphore rejectionPermits = new Semaphore(MAX_REJECTED_CONNECTIONS);
   private final @Nullable CertificateLoader certificates;
   private final InetSocketAddress address;
@@ -97,6 +101,8 @@ public final class S3Server implements AutoCloseable {
             settings.maxConnections(),
             settings.maxActiveConnections(),
             () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    this.arrivalTotals =
+        new ArrivalQueue.Totals((long) settings.maxActiveConnections() * WAITING_BYTES_PER_PERMIT);
     this.certificates = settings.tls() == null ? null : new CertificateLoader(settings.tls());
     for (EventExecutor loop : loops) {
       EventLoop eventLoop = (EventLoop) loop;
@@ -104,7 +110,11 @@ public final class S3Server implements AutoCloseable {
       loopStates.add(
           loop.submit(() ->
                   new LoopState(
-                      handlerFactory.apply(eventLoop), eventLoop, index, busyClockFactory.get()))
+                      handlerFactory.apply(eventLoop),
+                      eventLoop,
+                      index,
+                      busyClockFactory.get(),
+                      arrivalTotals))
               .syncUninterruptibly()
               .getNow());
     }
@@ -138,6 +148,16 @@ public final class S3Server implements AutoCloseable {
 
   public int getConnectionCount() {
     return connections.size();
+  }
+
+  /** Returns the number of requests that wait undecoded for their event loop or for a permit. */
+  public int getWaitingRequestCount() {
+    return arrivalTotals.getWaitingCount();
+  }
+
+  /** Returns how many requests have been rejected instead of that wait, or at its end. */
+  public long getShedRequestCount() {
+    return arrivalTotals.getShedCount();
   }
 
   /**

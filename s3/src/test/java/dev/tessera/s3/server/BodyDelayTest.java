@@ -27,6 +27,20 @@ class BodyDelayTest {
     assertThat(measureDelay(waitMillis, true, transferMillis)).isEqualTo(expectedAfterStall);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0", "300, 300", "400, 400", "450, 400"})
+  void countsAQueueWaitOnlyUntilTheLastByteHasArrived(int arrivalMillis, long expectedMillis) {
+    runLoop(400, /* readsBody= */ false);
+    delay.recordQueueWait(nowNanos, nowNanos);
+    runLoop(50, /* readsBody= */ true);
+
+    // Each attempt of a write polls its socket.
+    delay.recordArrival(arrivalMillis * MILLISECOND);
+    delay.recordArrival(arrivalMillis * MILLISECOND);
+
+    assertThat(delay.computeNanos(nowNanos) / MILLISECOND).isEqualTo(expectedMillis);
+  }
+
   /** The body is read for 2 s before the wait. A stall counts from the tick that it has missed. */
   private long measureDelay(int waitMillis, boolean isStall, int transferMillis) {
     runLoop(2_000, /* readsBody= */ true);

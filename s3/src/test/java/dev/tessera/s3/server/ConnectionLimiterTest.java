@@ -136,6 +136,18 @@ class ConnectionLimiterTest {
   }
 
   @Test
+  void reservesActivePermitsForNewConnections() {
+    limiter = new ConnectionLimiter(2 * MAX_CONNECTIONS, MAX_CONNECTIONS, () -> nowMillis);
+    ConnectionSlot idle = startRequest("idle");
+    idle.finishResponse();
+    idle.deactivate();
+    startRequests(MAX_CONNECTIONS - 1);
+
+    assertThat(idle.tryActivate()).isFalse();
+    assertThat(connect("new")).isNotNull();
+  }
+
+  @Test
   void evictsOnlyActiveConnectionsAtTheActiveLimit() {
     limiter = new ConnectionLimiter(MAX_CONNECTIONS, 2, () -> nowMillis);
     List<ConnectionSlot> idle = new ArrayList<>();

@@ -45,10 +45,11 @@ class ConnectionMoveTest {
 
   @BeforeEach
   void connect() throws IOException {
+    ArrivalQueue.Totals totals = new ArrivalQueue.Totals(1 << 20);
     for (var executor : loops) {
       EventLoop loop = (EventLoop) executor;
       states.add(
-          loop.submit(() -> new LoopState(new Handler(loop), loop, states.size(), () -> 0))
+          loop.submit(() -> new LoopState(new Handler(loop), loop, states.size(), () -> 0, totals))
               .syncUninterruptibly()
               .getNow());
     }

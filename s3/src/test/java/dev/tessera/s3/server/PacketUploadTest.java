@@ -40,7 +40,8 @@ class PacketUploadTest {
 
   @BeforeEach
   void connect() throws IOException {
-    LoopState state = new LoopState(new Handler(), loop.next(), 0, () -> 0);
+    LoopState state =
+        new LoopState(new Handler(), loop.next(), 0, () -> 0, new ArrivalQueue.Totals(1 << 20));
     Channel listener =
         new ServerBootstrap()
             .group(loop)
