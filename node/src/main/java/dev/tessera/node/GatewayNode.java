@@ -100,12 +100,15 @@ public final class GatewayNode extends NodeCommand {
   @Option(names = "--access-log", description = "Log every S3 request.")
   boolean logsAccess;
 
+  // Pools save the metadata nodes up to 38% of their CPU time, but lowered the peak by 16 to 19%
+  // wherever those nodes had idle cores, so they are off. Turn them on if the gateways' calls
+  // saturate the metadata nodes (journal/cache-pools.md).
   @Option(
       names = "--pool-size",
       paramLabel = "N",
       description =
-          "Gateways that share their caches and storage connections; 0 for none. Default: 16 with at least 64 gateways and 3 for each metadata node, and otherwise 0.")
-  @Nullable Integer poolSize;
+          "Gateways that share their caches and storage connections. Default: 0, for none.")
+  int poolSize;
 
   @Mixin CapacityOptions capacity = new CapacityOptions();
 
@@ -119,7 +122,7 @@ public final class GatewayNode extends NodeCommand {
   void validateSettings(CommandSpec commandSpec, Node.Description description) {
     capacity.validateOptions(commandSpec);
     encryption.readKeyFile(commandSpec);
-    if (poolSize != null && poolSize < 0) {
+    if (poolSize < 0) {
       throw new ParameterException(
           commandSpec.commandLine(), "pool-size=" + poolSize + " must not be negative");
     }
@@ -131,11 +134,7 @@ public final class GatewayNode extends NodeCommand {
 
   @Override
   int getServerThreadCount() {
-    return getPoolSize() == 0 ? 1 : Math.ceilDiv(capacity.threadCount, S3_LOOPS_PER_POOL_LOOP);
-  }
-
-  private int getPoolSize() {
-    return poolSize == null ? PoolMembership.AUTOMATIC_SIZE : poolSize;
+    return poolSize == 0 ? 1 : Math.ceilDiv(capacity.threadCount, S3_LOOPS_PER_POOL_LOOP);
   }
 
   @Override
@@ -159,7 +158,7 @@ public final class GatewayNode extends NodeCommand {
             () -> createdGateway.thenCompose(Gateway::closeAllConnections));
     directory.setFreezeListener(coordinator::expireKeyLease);
     AdaptiveBatchPolicy policy = new AdaptiveBatchPolicy();
-    PoolMembership pool = new PoolMembership(coordinator::getMap, self.address(), getPoolSize());
+    PoolMembership pool = new PoolMembership(coordinator::getMap, self.address(), poolSize);
     Gauge.builder("tessera.pool.members", pool::countMembers).register(node.getMeters());
     policy.start(
         controlLoop.scheduler(), () -> pool.countPeers(directory.countPeers()), node.getMeters());

@@ -63,7 +63,7 @@ final class PoolLayout {
   }
 
   /** A restarted gateway has a new ID, and takes the index of its predecessor at that address. */
-  static List<NodeInfo> listGateways(ClusterMap map) {
+  private static List<NodeInfo> listGateways(ClusterMap map) {
     Map<String, NodeInfo> gatewaysByAddress = new HashMap<>();
     for (NodeInfo node : map.nodes()) {
       if (node.role() == NodeInfo.Role.GATEWAY) {

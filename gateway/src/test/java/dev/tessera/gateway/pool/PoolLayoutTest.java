@@ -97,41 +97,24 @@ class PoolLayoutTest {
   }
 
   @Test
-  void formsPoolsByItselfOnlyAmongManyGateways() {
-    List<GroupPlacement> oneCell = createMap(List.of()).groups().subList(0, 1);
-
-    assertThat(countAutomaticMembers(oneCell, 32, 63, 64, 96, 56, 55, 63))
-        .containsExactly(0, 0, 16, 16, 14, 0, 0);
-  }
-
-  @Test
-  void formsPoolsByItselfOnlyWithThreeGatewaysForEachMetadataNode() {
-    List<GroupPlacement> eightCells = createMap(List.of()).groups();
-
-    assertThat(countAutomaticMembers(eightCells, 64, 71, 72, 96, 63, 62, 71))
-        .containsExactly(0, 0, 14, 16, 15, 0, 0);
-  }
-
-  /** Returns one gateway's pool size as the cluster takes each of {@code gatewayCounts} in turn. */
-  private static List<Integer> countAutomaticMembers(
-      List<GroupPlacement> groups, int... gatewayCounts) {
+  void followsTheNumberOfGatewaysUnlessPoolsAreOff() {
     AtomicReference<ClusterMap> map = new AtomicReference<>();
-    PoolMembership automatic =
-        new PoolMembership(map::get, "zone0-00:1", PoolMembership.AUTOMATIC_SIZE);
+    PoolMembership enabled = new PoolMembership(map::get, "zone0-00:1", 16);
     PoolMembership disabled = new PoolMembership(map::get, "zone0-00:1", 0);
     List<Integer> memberCounts = new ArrayList<>();
-    for (int gatewayCount : gatewayCounts) {
+    for (int gatewayCount : new int[] {1, 8, 64, 96, 56}) {
       map.set(
           new ClusterMap(
               memberCounts.size() + 1,
               createGateways(gatewayCount, 1),
-              groups,
+              createMap(List.of()).groups(),
               List.of(),
               PoolRpc.WIRE_VERSION));
-      memberCounts.add(automatic.countMembers());
+      memberCounts.add(enabled.countMembers());
       assertThat(disabled.countMembers()).isZero();
     }
-    return memberCounts;
+
+    assertThat(memberCounts).containsExactly(0, 8, 16, 16, 14);
   }
 
   private static String findOwner(PoolLayout layout, int groupId, int prefix) {
