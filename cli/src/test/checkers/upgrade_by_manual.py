@@ -7,7 +7,7 @@ Usage, as root, with boto3 and haproxy installed:
 Create each archive with `bin/release` in a clone of its commit. The script enters a new network namespace, in which
 the machines are 10.0.0.1 to 10.0.0.3, each with its own installation and the manual's configuration, behind its HAProxy.
 
-  default          OLD is f76dcc0. Upgrades one machine at a time under load; the second stops by SIGKILL. About 5 minutes.
+  default          OLD is the previous release. Upgrades one machine at a time under load; the second stops by SIGKILL. About 5 minutes.
   --full-stop      OLD is 4826e5d, which has no versioning. All nodes stop by SIGKILL under load. About 4 minutes.
   --rollback       Before finalizing, returns every machine to OLD and upgrades it again.
   --replace-disks  Empties the disks of one new and one old machine while the releases are mixed.
@@ -221,11 +221,13 @@ class KeyModel:
         self.retention_mode = bucket.upper() if bucket in ("governance", "compliance") else None
         self.versions = []  # Newest first; a delete marker has digest=None.
         self.uploads = {}  # The bodies of the parts, by upload ID.
+        self.write_count = 0  # A delete marker that replaces the null one differs only in its date.
 
     def get_current(self):
         return self.versions[0] if self.versions and self.versions[0]["digest"] else None
 
     def add_version(self, is_versioned, digest, metadata, send_request):
+        self.write_count += 1
         if not is_versioned:
             self.versions = [version for version in self.versions if version["id"] != "null"]
         if digest or not self.is_plain:
