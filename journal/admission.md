@@ -33,7 +33,7 @@ back off, merely answering twice the peak takes all of it. Waiting in the socket
 | **Not above 80%, smoothed over 500 ms** | 82%; 88% after the first 4 s | 7,000 |
 
 The first seconds also open 7,000 connections. Another run of the second row showed 91%, but its peak had been measured on a cold JVM.
-[Storage as the limit](../docs/performance.md#twice-the-peak) completes more than its closed loop did, probably through larger batches and a warmer JVM.
+[Storage as the limit](figures-before-0.3.0.md#twice-the-peak) completes more than its closed loop did, probably through larger batches and a warmer JVM.
 
 ## The stall of 10 s
 
@@ -55,7 +55,7 @@ Flight Recorder misled us twice. It samples with SIGUSR2, for which JRaft instal
 
 ## One flooded prefix beside 100,000 requests/s
 
-[The figures](../docs/performance.md#a-viral-prefix) miss both goals. One machine has two limits, and removing either leaves the other.
+[The figures](figures-before-0.3.0.md#a-viral-prefix) miss both goals. One machine has two limits, and removing either leaves the other.
 
 - **The disk.** The load needs about 600 MB/s for three copies, and the disk gets 1.2 times that. One run accepted 60,000 writes/s for 8 s, and then a third to a half of that. In the next, the disk stayed at 442 MB/s with 6.7 ms a write instead of 0.2, and 9 cores were idle.
 - **The cores.** On tmpfs, servers and generator used 26.5 of 32 vCPUs at 52,000 writes/s. The event loops of gateways, witnesses and storage waited for a core for 32% to 42% of the time, at every hop of a read.

@@ -34,7 +34,7 @@ Requests/s of the main mix, alternating. The first row is from 5d4efe7, with 200
 
 ## The cost of the fixes in 0.2.0
 
-Three runs each, alternating, on an otherwise idle machine, with the commands of the [method](../docs/performance.md#method). No run had a violation.
+Three runs each, alternating, on an otherwise idle machine, with the commands of the [method](figures-before-0.3.0.md#method). No run had a violation.
 
 | | f76dcc0 | 0.2.0 | Its commit |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # Sharing a gateway and the storage nodes among users
 
 **Problem.** The [window of a heavy user](admission-rule.md#a-saturated-event-loop) counted only requests that waited for metadata, and followed only the event loop's utilization. Beside floods, a quiet user's read p99 rose from 4 ms
-to 69 to 185 ms with listings, 26 to 35 ms with denied PUTs, and 15 to 37 ms with uploads. [The manual](../docs/performance.md#a-quiet-user-beside-a-noisy-one) has all figures.
+to 69 to 185 ms with listings, 26 to 35 ms with denied PUTs, and 15 to 37 ms with uploads. [The figures of that build](figures-before-0.3.0.md#a-quiet-user-beside-a-noisy-one) has all figures.
 
 ## The event loop
 

@@ -143,5 +143,5 @@ The first peak of 7bf834b0 and of the reference followed the preload at once, wh
 
 ## One machine
 
-[The manual](../docs/performance.md#the-main-mix) has the alternating runs of 9a535f2b and 7cc3b2e2. At 160,000/s, a request fell from about 113 to 85 µs; the goal is 50, and the roofline 31.
+[The figures of that build](figures-before-0.3.0.md#the-main-mix) has the alternating runs of 9a535f2b and 7cc3b2e2. At 160,000/s, a request fell from about 113 to 85 µs; the goal is 50, and the roofline 31.
 With 64 connections the rate rose by a quarter, and so did the CPU time per request. Both builds have write stalls of 80 to 500 ms in the second closed loop, longer in the new one on a quiet host. They were not traced.

@@ -4,7 +4,7 @@ The [last section](#after-encryption-and-notifications) has the latest table. Th
 
 **The goal of 300,000 requests/s within the latency limits, at 50 µs each, is missed by over half.** One undisturbed run of 60 s held the limits at 125,000/s. Three at 150,000/s had a write p99 of 89 to 188 ms, the worst of them on the busiest disk.
 The main mix has SDK headers, 200,000 objects and three fsynced copies. The generator shares the 32 EPYC cores and the one disk.
-Free memory was touched once before each series. No run had a violation. [Performance](../docs/performance.md#the-main-mix) has the runs of 60 s beside 0.2.0.
+Free memory was touched once before each series. No run had a violation. [The figures of that build](figures-before-0.3.0.md#the-main-mix) has the runs of 60 s beside 0.2.0.
 
 ```sh
 bin/benchmark tessera --objects 200000 --threads 8 --connections 4096 --rate 150000,0 --warm-up 8s --duration 10s --no-verify --table
@@ -92,7 +92,7 @@ The rest is probably an artifact: the JVM's counter advances only at a collectio
 
 ## After encryption and notifications
 
-Three runs of 96683d5f with 7f04d786 and 270539ff, with 100,000 objects and phases of 12 s, [alternating with 1ff1a382](../docs/performance.md#short-runs). **A request costs what it did, and the goal of 50 µs is still missed.**
+Three runs of 96683d5f with 7f04d786 and 270539ff, with 100,000 objects and phases of 12 s, [alternating with 1ff1a382](figures-before-0.3.0.md#short-runs). **A request costs what it did, and the goal of 50 µs is still missed.**
 
 | | Limit | 125,000/s offered | Closed loop |
 |---|---|---|---|
