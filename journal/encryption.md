@@ -52,6 +52,19 @@ Afterwards, in alternating runs on the same four cores, with three replicas and 
 
 The gateway's share grew by about 5 µs per request, which the noise of the storage nodes hides. One of the three pairs of downloads is below 80%.
 
+On 32 cores, encrypted downloads reach only 70% to 75% of the plain rate. A later profile of a gateway, for objects of 3 MiB, found nothing needless:
+
+| Work | Share of 3,039 samples |
+|---|--:|
+| Sending and receiving | 57% |
+| The vectorized AES-GCM | 10% |
+| JCA's slower code for the end and the tag of each segment | 3% |
+| The copies to an array and back | 7% |
+| CRC32C | 3% |
+
+Both copies remain because JCA is fast only between arrays. Longer segments would change the format for at most 3%. The tag makes the CRC redundant, but only a wrong CRC makes the gateway ask another replica.
+Reaching 80% needs a cipher that works on direct memory, which was not tried. Over loopback, a plain download is little more than the kernel's copies, so the ratio is probably better on a network.
+
 A new gateway served its first 120 MB of encrypted photos at 50 MB/s, and each slice blocked its event loop for 18 ms: only compiled code uses the AES instructions, and compilation counts calls, not bytes.
 10,000 round trips of 560 bytes take 0.11 s and end that, so a gateway runs 15,000 on a background thread when it starts.
 

@@ -80,7 +80,12 @@ The first version left four ways to an early time (KI-130 and KI-132). In each, 
 | An audit kept the parts of a deleted bucket's uploads, which a group that had been down had not aborted yet. | A reference says whether its key has an upload in a closed bucket. If the coordinators also lack that bucket, the audit waits. | Aborting before each raise of the generation fence misses a range that moves in between. Marking every key of a closed bucket stopped the audits for good at an object that a recovery had revived, as a model that checked the change found. |
 | A time of 0 meant both "new" and "unknown", and hid the times of the node's other parts. | A report has a second time, to which the stored time must fall. It is 0 for a rebuilt index and for a former directory. A replica without a time gives the cluster's time from the state copy on its own disk. | Falling for every replica that is new or closed would raise the alert at each restart. |
 
-The price is a false alarm after a damaged index: the time falls until that disk's audit, which then runs without pauses. The reports are a heartbeat old, so the time falls that much after an old disk has opened.
+The simulation has mutants for the rule of copies. The other three rules have directed tests, each of which fails without its rule.
+
+KI-131 remains. A group's time is one number, so while every group imports several times during each pass, the lowest one passes from group to group without end. A time for each moved row would end that, as it does for calls,
+but a boundary and the rows of a deleted bucket have none. With a permitted deadline, the cutoff stands still for longer than a pass, so a lowered group repeats only its scans.
+
+The price of the rule is a false alarm after a damaged index: the time falls until that disk's audit, which then runs without pauses. The reports are a heartbeat old, so the time falls that much after an old disk has opened.
 
 ## Measurements
 

@@ -50,6 +50,15 @@ The main mix ran at 80,000 requests/s on 32 cores (AMD EPYC, a virtual machine w
 The medians differ by 7%, which is below the target of 15%, and also within the noise. The threads' times are clearer: a write makes two more lookups in RocksDB and up to four more changes, so one group's highest write rate is probably about a third lower.
 That rate was not measured. The next steps would be to keep the tenants' rows in the row cache, and to skip the lookup of a new key in a tenant without stored deletions.
 
+A second measurement used 2850fe18, with 9 processes and the client on 3 cores of the same busy machine:
+
+| | Result |
+|---|---|
+| Gateway CPU time for a cached HEAD and for "nothing changed", µs; five alternating runs of 80,000 requests for 2,000 tenants | 49 and 40; 32 and 35; 27 and 29; 29 and 30; 41 and 61. The storage nodes' time also rose threefold in the last pair. |
+| A tenant with 2,000 objects and one with 200,000, after a write, so that nothing is cached; medians of 150 in the last of four runs | A page of 1,000 changes: 3.7 and 3.6 ms. One change: 2.6 and 2.5 ms. Usage: 1.8 ms for both. |
+| 14,500 waiting connections, each for its own tenant | 0.09 cores of the gateway, which takes 0.06 when idle |
+| 13,500 of them get a write, at 2,100 writes/s | Told after a median of 0.24 s, and at most 0.66 s |
+
 ## What went wrong
 
 - The first design started tenants in the middle of a batch. A write before the settings would have been missing from the rows that the next write counted. Reading the code found that; `TenantBatchTest` now does.

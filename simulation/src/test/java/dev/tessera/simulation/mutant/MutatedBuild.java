@@ -2,6 +2,7 @@ package dev.tessera.simulation.mutant;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tessera.blob.store.BlobErasureSimulation;
 import dev.tessera.blob.store.DigestSimulation;
 import dev.tessera.simulation.KeyRotationSimulation;
 import dev.tessera.simulation.Scenario;
@@ -106,6 +107,17 @@ final class MutatedBuild extends ClassLoader {
         seed,
         () ->
             loadClass(DigestSimulation.class.getName())
+                .getMethod("findViolation", long.class, Path.class)
+                .invoke(null, seed, directory));
+  }
+
+  /** Like {@link #findViolation}, for the {@link BlobErasureSimulation}. */
+  String findBlobErasureViolation(List<Rule> removedRules, long seed, Path directory) {
+    return invokeSimulation(
+        removedRules,
+        seed,
+        () ->
+            loadClass(BlobErasureSimulation.class.getName())
                 .getMethod("findViolation", long.class, Path.class)
                 .invoke(null, seed, directory));
   }
