@@ -171,6 +171,9 @@ final class NodeArguments {
               "-XX:-ZUncommit",
               "-XX:SoftMaxHeapSize=1g",
               "-XX:+AlwaysPreTouch"));
+      // Compiled code in huge pages saves about 4% of the CPU time (journal/request-cost.md). The
+      // JVM would warn that ZGC's heap gets none, as is the kernel's default for shared memory.
+      flags.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=error:stderr"));
     }
     // The page faults of a new table would delay validations. The kernel closes the sockets of a
     // killed process only after it has freed the heap: 30 ms with huge pages, 110 ms without.
