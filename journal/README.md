@@ -4,6 +4,9 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Where the time goes
 
+- [The figures of 0.3.0 on one machine](final-figures.md)
+- [What stands between a request and 50 µs](request-cost.md)
+- [The performance page before the release of 0.3.0](figures-before-0.3.0.md)
 - [Where the time goes with slow machines and conditional refills](time-with-slow-machines.md)
 - [100 million objects with blobs](hundred-million-objects.md)
 - [One group's write rate](apply-thread.md)
@@ -35,6 +38,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Scaling and batching
 
+- [What grew with the cluster, at 921 processes](thousand-nodes.md)
 - [One decision that a node is slow](slow-nodes.md)
 - [Reads in one round trip](one-round-trip.md)
 - [Small blobs through the group's leader](bodies-through-the-leader.md)
@@ -341,6 +345,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Tests, checks and formats
 
+- [Checking release 0.3.0](release-check.md)
 - [A check of the promises after notifications, encryption and conditional refills](promise-check.md)
 - [A check of the erasure and of many disks](deletion-check.md)
 - [An independent check of tenants](tenant-check.md)
