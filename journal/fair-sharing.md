@@ -54,3 +54,23 @@ The upload loop and the shared buffer were not measured separately. On 32 cores,
 A probe of 13 request shapes compared their CPU time, in one run on a busy machine. The worst against its control was a video player that requests `bytes=N-` and closes after 128 KiB: 5,570 µs against 1,360 for a closed range, because three slices of 896 KiB were read ahead.
 Such a download now starts with 256 KiB, which the gateway may cache, and reads ahead as much as it has sent: 920 µs against 1,090 in a second run. Photos keep the full read-ahead, since each further read would add to their cost.
 The next costliest was ListObjectVersions, which no cache holds.
+
+## Floods that the window did not see
+
+A probe flooded one gateway with 14 further shapes, each from one session on 256 connections, or 64 for copies and deletions. A quiet session sent GETs, listings of a prefix that it overwrote, and PUTs.
+The gateway had one core and all other nodes two, on a busy machine. Each run lasted 5 s, so the medians are given. Alone, the quiet user's were 1.1 to 2.2 ms for GET, 1.2 to 2.8 for LIST and 5 to 10 for PUT.
+
+| Flood | The quiet user's p50 before, ms | Cause | Change | After, ms |
+|---|---|---|---|---|
+| Listings with a delimiter, of 1,000 common prefixes | LIST 844; 1,003; 959 | Scans queue apart from point reads. The quiet user's many quick GETs hid its one slow listing in their mean. | All users' listings are samples too | 7.5; 6.0; 2.9; 38 |
+| ListObjectVersions | LIST 39, PUT 63; GET p99 167 | They took no permit, so they were neither counted nor shed | They weigh as a listing | 5.2, 15; 15 |
+| ListMultipartUploads | LIST 24, PUT 70; GET p99 257 | The same | The same | 4.6, 13; 16 |
+| ListParts | LIST 39, PUT 45; GET p99 120 | The same | The same | 12, 26; 21 |
+| DeleteObjects of 1,000 keys | PUT 428 | A body over 32 KiB starts at once, and its batch then waited for no window | The batch waits as a blob write does | 50; 52 |
+
+The first change failed twice. Scans finish in batches, so most periods had no sample and let the window grow: 350 ms. A verdict now lasts until the next scan ends.
+Then the median varied from 3 to 173 ms, probably because a period without arrivals counted as uncontended, and a draining backlog raised the baseline. A user's cost now carries over into the next period.
+
+**What remains.** None of these is within twice the quiet user's p99 on so few cores: its LIST p99 beside the first flood is 52 to 91 ms against 11, because four scans of 1,000 seeks are still in progress.
+A flood takes about 2 s to be throttled. Copies of 4 MiB raised the GET p50 to 14 ms, and small PUTs of one key or of one prefix the PUT p50 to 27 ms. Nothing was changed for those.
+AssumeRole, missing keys, missing buckets and unknown access keys kept the GET p50 under 5 ms.

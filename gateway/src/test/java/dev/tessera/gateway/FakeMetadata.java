@@ -86,6 +86,10 @@ final class FakeMetadata {
   final List<String> orderChecks = new CopyOnWriteArrayList<>();
   volatile boolean overtakesOrderChecks;
   volatile boolean admitting = true;
+  volatile boolean admittingReads = true;
+
+  /** The cost of the last write that has passed its user's window. */
+  volatile int lastLargeWriteCost;
 
   /** Unless it is null, every request is deferred, and passed to this in a later task. */
   volatile Consumer<Admission.Deferred> deferredAction;
@@ -440,6 +444,18 @@ final class FakeMetadata {
       @Override
       public void deferRequest(Caller caller, Deferred request) {
         loop.execute(() -> deferredAction.accept(request));
+      }
+
+      @Override
+      public Permit admitRead(Caller caller, int cost) {
+        return admittingReads ? super.admitRead(caller, cost) : null;
+      }
+
+      @Override
+      public <T> CompletableFuture<T> admitLargeWrite(
+          Caller caller, int cost, Supplier<CompletableFuture<T>> write) {
+        lastLargeWriteCost = cost;
+        return super.admitLargeWrite(caller, cost, write);
       }
 
       @Override

@@ -40,7 +40,7 @@ public class Admission {
   private static final int MAX_COST = 1 << 20;
 
   /** The deadline of a write may be running, which allows 5 s. */
-  private static final long MAX_BLOB_WRITE_WAIT_MILLIS = 1_000;
+  private static final long MAX_LARGE_WRITE_WAIT_MILLIS = 1_000;
 
   private static final long WINDOW_MILLIS = 100;
   private static final long READ_TARGET_MILLIS = 50;
@@ -102,8 +102,9 @@ public class Admission {
   private final ResponseQueues responses;
   private final UserUsage usage = new UserUsage();
   private final Congestion readCongestion = new Congestion();
+  private final ScanCongestion scanCongestion = new ScanCongestion();
 
-  /** Only large uploads count here. A flood of small writes is shed by its prefix instead. */
+  /** Only large writes count here. A flood of small writes is shed by its prefix instead. */
   private final Congestion writeCongestion = new Congestion();
 
   /** The requests and blob reads that wait for the cluster, and the responses that are queued. */
@@ -167,25 +168,37 @@ public class Admission {
   /** Notes the time from the arrival of a GET, HEAD or LIST to the first byte of its response. */
   public void recordReadLatency(Caller caller, long latencyNanos) {
     if (usage.isShared() && !usage.isHeavy(caller.hashUser())) {
-      readCongestion.recordLightRequest(latencyNanos);
+      readCongestion.recordLatency(latencyNanos);
     }
   }
 
   /** Runs {@code read}, which fetches {@code byteCount} bytes of a download, when its user may. */
   public <T> CompletableFuture<T> admitBlobRead(
       Caller caller, int byteCount, Supplier<CompletableFuture<T>> read) {
-    return admitTransfer(caller.hashUser(), computeCost(byteCount), UserQueues.NO_TIMEOUT, read);
+    int userHash = caller.hashUser();
+    return runInWindow(
+        userHash,
+        UserQueues.NO_TIMEOUT,
+        () -> startTransfer(userHash, computeCost(byteCount), read));
   }
 
   /** The same for a {@code write} of a large upload, which always runs. */
   public <T> CompletableFuture<T> admitBlobWrite(
       Caller caller, int byteCount, Supplier<CompletableFuture<T>> write) {
-    int userHash = caller.hashUser();
     int cost = computeCost(byteCount);
-    return admitTransfer(
+    return admitLargeWrite(caller, cost, () -> startTransfer(caller.hashUser(), cost, write));
+  }
+
+  /**
+   * Runs {@code write} when its user may, or after a bounded wait. It must add its {@code cost} to
+   * what the user has in progress, as {@link Permit#beginWait} does.
+   */
+  public <T> CompletableFuture<T> admitLargeWrite(
+      Caller caller, int cost, Supplier<CompletableFuture<T>> write) {
+    int userHash = caller.hashUser();
+    return runInWindow(
         userHash,
-        cost,
-        MAX_BLOB_WRITE_WAIT_MILLIS,
+        MAX_LARGE_WRITE_WAIT_MILLIS,
         () -> {
           if (usage.isHeavy(userHash)) {
             writeCongestion.recordHeavyCall(cost);
@@ -194,15 +207,14 @@ public class Admission {
         });
   }
 
-  private <T> CompletableFuture<T> admitTransfer(
-      int userHash, int cost, long maxWaitMillis, Supplier<CompletableFuture<T>> transfer) {
+  private <T> CompletableFuture<T> runInWindow(
+      int userHash, long maxWaitMillis, Supplier<CompletableFuture<T>> step) {
     advanceWindow();
     if (!userQueues.mustWait(userHash)) {
-      return startTransfer(userHash, cost, transfer);
+      return Futures.startOperation(step);
     }
     CompletableFuture<Boolean> admitted = new CompletableFuture<>();
-    CompletableFuture<T> result =
-        admitted.thenCompose(_ -> startTransfer(userHash, cost, transfer));
+    CompletableFuture<T> result = admitted.thenCompose(_ -> step.get());
     userQueues.addStep(userHash, maxWaitMillis, () -> admitted.complete(true));
     return result;
   }
@@ -304,9 +316,11 @@ public class Admission {
       saturation.startWindow(nowMillis - windowStartMillis);
       boolean wereReadsSlow = readCongestion.finishPeriod(userQueues.isUncontended());
       boolean wereWritesSlow = writeCongestion.finishPeriod(userQueues.isUncontended());
+      boolean wereScansSlow = scanCongestion.finishPeriod(userQueues.isWithinMinWindow());
       usage.advancePeriods((nowMillis - windowStartMillis) / WINDOW_MILLIS);
       userQueues.startPeriod(
-          usage.isShared(), saturation.wasWindowFull() || wereReadsSlow || wereWritesSlow);
+          usage.isShared(),
+          saturation.wasWindowFull() || wereReadsSlow || wereWritesSlow || wereScansSlow);
       windowStartMillis = nowMillis;
     }
     return nowMillis;
@@ -350,6 +364,8 @@ public class Admission {
         prefixLimit = getPrefixLimit(prefixHash);
         prefixLimit.addWaitingRequests(1);
         position = prefixLimit.getWaitingCount();
+      } else {
+        scanCongestion.beginRead(cost);
       }
       if (position <= QueueLimit.MIN_LIMIT) {
         scope.addWaitingRequests(1);
@@ -370,7 +386,9 @@ public class Admission {
       long latencyMillis = scheduler.getMillis() - waitStartMillis;
       scope.users.addCost(userHash, -cost);
       if (prefixHash != NO_PREFIX && usage.isShared() && !usage.isHeavy(userHash)) {
-        writeCongestion.recordLightRequest(1_000_000 * latencyMillis);
+        writeCongestion.recordLatency(1_000_000 * latencyMillis);
+      } else if (prefixHash == NO_PREFIX) {
+        scanCongestion.endRead(cost, usage.isHeavy(userHash), 1_000_000 * latencyMillis);
       }
       endCall(userHash, cost);
       if (prefixLimit == null || prefixLimit.getWaitingCount() <= QueueLimit.MIN_LIMIT) {

@@ -32,7 +32,7 @@ final class Congestion {
   private long heavyCost;
   private long heavyCount;
 
-  void recordLightRequest(long latencyNanos) {
+  void recordLatency(long latencyNanos) {
     latencySumNanos += Math.min(latencyNanos, MAX_SAMPLE_NANOS);
     requestCount++;
   }
@@ -40,6 +40,11 @@ final class Congestion {
   void recordHeavyCall(int cost) {
     heavyCost += cost;
     heavyCount++;
+  }
+
+  /** Returns whether the heavy users' calls in this period were mostly listings or transfers. */
+  boolean hasCostlyCalls() {
+    return heavyCost >= MIN_COSTLY_MEAN_COST * heavyCount;
   }
 
   /**
@@ -52,10 +57,7 @@ final class Congestion {
     if (requestCount > 0 && wasUncontended) {
       baselineNanos += (meanNanos - baselineNanos) / SMOOTHING_DIVISOR;
     }
-    long toleranceNanos =
-        heavyCost >= MIN_COSTLY_MEAN_COST * heavyCount
-            ? COSTLY_TOLERANCE_NANOS
-            : CHEAP_TOLERANCE_NANOS;
+    long toleranceNanos = hasCostlyCalls() ? COSTLY_TOLERANCE_NANOS : CHEAP_TOLERANCE_NANOS;
     boolean isCongested = heavyCount > 0 && meanNanos > 2 * baselineNanos + toleranceNanos;
     latencySumNanos = 0;
     requestCount = 0;

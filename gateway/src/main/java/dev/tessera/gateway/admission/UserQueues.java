@@ -44,6 +44,7 @@ final class UserQueues {
   private int windowCost = UNLIMITED_COST;
 
   private int peakCost;
+  private int peakUserHash;
   private boolean isStartScheduled;
 
   /** {@code costs} has all that the users have in progress. */
@@ -56,7 +57,7 @@ final class UserQueues {
   /** Notes new work of the user, and returns whether it has to wait. */
   boolean mustWait(int userHash) {
     int cost = costs.getCost(userHash);
-    peakCost = Math.max(peakCost, cost);
+    recordCost(userHash);
     return (!waitersByUser.isEmpty() && waitersByUser.containsKey(userHash))
         || (cost >= windowCost && (long) HEAVY_SHARE_DIVISOR * cost >= costs.getTotalCost());
   }
@@ -99,6 +100,11 @@ final class UserQueues {
     return peakCost <= MAX_UNCONTENDED_COST || windowCost == MIN_WINDOW_COST;
   }
 
+  /** Returns whether no user has exceeded the smallest window, as an earlier backlog may. */
+  boolean isWithinMinWindow() {
+    return peakCost <= (windowCost == MIN_WINDOW_COST ? MAX_UNCONTENDED_COST : MIN_WINDOW_COST);
+  }
+
   /**
    * Adjusts the window after a period.
    *
@@ -113,8 +119,17 @@ final class UserQueues {
     } else {
       windowCost = Math.min(UNLIMITED_COST, windowCost + windowCost / 4);
     }
-    peakCost = 0;
+    // A backlog counts until it has drained, even if its user sends nothing new.
+    peakCost = costs.getCost(peakUserHash);
     scheduleStart();
+  }
+
+  private void recordCost(int userHash) {
+    int cost = costs.getCost(userHash);
+    if (cost > peakCost) {
+      peakCost = cost;
+      peakUserHash = userHash;
+    }
   }
 
   private void addWaiter(int userHash, Waiter waiter) {
@@ -137,7 +152,7 @@ final class UserQueues {
           break;
         }
       }
-      peakCost = Math.max(peakCost, costs.getCost(userHash));
+      recordCost(userHash);
       if (waiters.isEmpty()) {
         waitersByUser.remove(userHash);
       }

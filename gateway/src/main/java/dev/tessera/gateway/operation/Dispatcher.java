@@ -304,11 +304,13 @@ public final class Dispatcher implements RequestHandler {
       case POST_OBJECT -> forms.postObject(request);
       case COPY_OBJECT -> copies.copyObject(request);
       case UPLOAD_PART_COPY -> copies.copyPart(request);
-      case LIST_OBJECT_VERSIONS -> versionListing.listVersions(request);
-      case LIST_MULTIPART_UPLOADS -> uploadListing.listUploads(request);
+      case LIST_OBJECT_VERSIONS ->
+          store.admitScan(request, () -> versionListing.listVersions(request));
+      case LIST_MULTIPART_UPLOADS ->
+          store.admitScan(request, () -> uploadListing.listUploads(request));
       case CREATE_MULTIPART_UPLOAD -> uploads.createUpload(request);
       case UPLOAD_PART -> uploads.uploadPart(request);
-      case LIST_PARTS -> uploads.listParts(request);
+      case LIST_PARTS -> store.admitScan(request, () -> uploads.listParts(request));
       case COMPLETE_MULTIPART_UPLOAD -> uploads.completeUpload(request);
       case ABORT_MULTIPART_UPLOAD -> uploads.abortUpload(request);
       case GET_OBJECT_TAGGING -> tagging.getTags(request);

@@ -76,11 +76,60 @@ class StorageSharingTest {
   }
 
   @Test
+  void keepsTheQueueOfScansShortAlthoughTheOthersReadsDoNotWaitInIt() {
+    for (int index = 0; index < CONNECTION_COUNT; index++) {
+      startListing();
+    }
+    long longestQueueMillis = 0;
+
+    for (int elapsedMillis = 0; elapsedMillis < 15_000; elapsedMillis += 10) {
+      requireNonNull(admission.admitRead(quietUser, 1)).release(null);
+      admission.recordReadLatency(quietUser, 1_000_000);
+      scheduler.advanceClock(10);
+      if (elapsedMillis >= 5_000) {
+        longestQueueMillis =
+            Math.max(longestQueueMillis, storageIdleMillis - scheduler.getMillis());
+      }
+    }
+
+    // Without a window, it would be 768 ms.
+    assertThat(longestQueueMillis).isLessThanOrEqualTo(40);
+    assertThat(sliceCount).isGreaterThan(4_500);
+  }
+
+  @Test
   void doesNotLimitAUserThatIsAlone() {
     startTransfers();
     scheduler.advanceClock(5_000);
 
     assertThat(storageIdleMillis - scheduler.getMillis()).isGreaterThan(CONNECTION_COUNT - 10);
+  }
+
+  /** Each scan takes storage 3 ms. */
+  private void startListing() {
+    Admission.Deferred listing =
+        new Admission.Deferred() {
+          @Override
+          public void start() {
+            Permit permit = requireNonNull(admission.admitRead(heavyUser, Admission.LISTING_COST));
+            callStorage(3)
+                .thenRun(() -> {
+                  permit.release(null);
+                  sliceCount++;
+                  startListing();
+                });
+          }
+
+          @Override
+          public void shed() {
+            startListing();
+          }
+        };
+    if (admission.mustWait(heavyUser)) {
+      admission.deferRequest(heavyUser, listing);
+    } else {
+      listing.start();
+    }
   }
 
   private void startTransfers() {

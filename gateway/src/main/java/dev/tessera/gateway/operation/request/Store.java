@@ -61,13 +61,24 @@ public record Store(
         .resolveBucket(request.head.bucket())
         .thenCompose(bucket -> {
           Permit permit = admitWrite(request, ObjectKey.of(bucket.id(), name), keyCount);
-          return Futures.startOperation(
+          return admission
+              .admitLargeWrite(
+                  request,
+                  keyCount,
                   () -> {
                     permit.beginWait();
                     return write.get();
                   })
               .whenComplete((_, failure) -> permit.release(failure));
         });
+  }
+
+  /** Runs {@code scan}, which reads up to a page of rows, unless reads are being shed. */
+  public <T> CompletableFuture<T> admitScan(Request request, Supplier<CompletableFuture<T>> scan) {
+    Permit permit = admission.admitRead(request, Admission.LISTING_COST);
+    return permit == null
+        ? CompletableFuture.failedFuture(Failures.createSlowDown())
+        : Futures.startOperation(scan).whenComplete((_, failure) -> permit.release(failure));
   }
 
   /** Commits a change of a bucket's settings, and returns its result whatever the status. */

@@ -2,13 +2,10 @@ package dev.tessera.gateway.operation.tenant;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tessera.gateway.admission.Admission;
-import dev.tessera.gateway.admission.Permit;
 import dev.tessera.gateway.metadata.BucketSettingsClient;
 import dev.tessera.gateway.metadata.tenant.UsageReader;
 import dev.tessera.gateway.operation.bucket.BucketSettingsOperations;
 import dev.tessera.gateway.operation.listing.ListingQuery;
-import dev.tessera.gateway.operation.request.Failures;
 import dev.tessera.gateway.operation.request.Request;
 import dev.tessera.gateway.operation.request.Store;
 import dev.tessera.protocol.KeyRange;
@@ -17,7 +14,6 @@ import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.tenant.Quota;
 import dev.tessera.protocol.tenant.TenantSettings;
 import dev.tessera.protocol.tenant.TenantUsage;
-import dev.tessera.rpc.Futures;
 import dev.tessera.s3.Names;
 import dev.tessera.s3.S3Error;
 import dev.tessera.s3.server.S3Response;
@@ -25,7 +21,6 @@ import dev.tessera.s3.xml.XmlWriter;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The operations on a bucket's tenant configuration, and on the quotas and usage of tenants. */
@@ -101,7 +96,7 @@ public record TenantOperations(
             request.head.bucket(),
             bucket -> {
               ObjectKey prefix = ObjectKey.of(bucket.id(), query.prefix());
-              return admitRead(
+              return store.admitScan(
                   request,
                   () ->
                       depths
@@ -190,14 +185,6 @@ public record TenantOperations(
             })
         .thenCompose(_ ->
             store.writes().admitAndCommit(request, name, key -> new Mutation.SetQuota(key, quota)));
-  }
-
-  private <T> CompletableFuture<T> admitRead(Request request, Supplier<CompletableFuture<T>> read) {
-    Permit permit = store.admission().admitRead(request, Admission.LISTING_COST);
-    if (permit == null) {
-      throw Failures.createSlowDown();
-    }
-    return Futures.startOperation(read).whenComplete((_, failure) -> permit.release(failure));
   }
 
   private static ObjectKey requireExactTenant(ObjectKey prefix, int depth) {
