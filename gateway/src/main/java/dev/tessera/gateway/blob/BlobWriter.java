@@ -105,14 +105,19 @@ final class BlobWriter {
     }
     List<Volume> volumes = context.selector().listLocalVolumes(index, group);
     if (volumes.isEmpty()) {
-      return defaultQueue;
+      return getOverflowQueue(index);
     }
     WriteQueue local = localQueues.computeIfAbsent(volumes, WriteQueue::new);
     // One hot group can saturate its cell. Without a delay, a blocked queue is how batches form.
     boolean isSaturated = context.loop().isDelaying() && local.batches.isBlocked();
     return isSaturated && volumes.size() < index.listWritableVolumes().size()
-        ? defaultQueue
+        ? getOverflowQueue(index)
         : local;
+  }
+
+  private WriteQueue getOverflowQueue(VolumeIndex index) {
+    List<Volume> volumes = index.listOverflowVolumes();
+    return volumes.isEmpty() ? defaultQueue : localQueues.computeIfAbsent(volumes, WriteQueue::new);
   }
 
   /**

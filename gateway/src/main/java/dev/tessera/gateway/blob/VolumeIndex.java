@@ -26,6 +26,7 @@ final class VolumeIndex {
   private final Set<Integer> deadNodeIds = new HashSet<>();
   private final Set<Integer> slowNodeIds = new HashSet<>();
   private final List<Volume> writableVolumes = new ArrayList<>();
+  private final List<Volume> overflowVolumes = new ArrayList<>();
   private final Map<ReplicaSet, List<Volume>> writableByReplicaSet = new HashMap<>();
   private final Map<Integer, List<Volume>> writableByNodeId = new HashMap<>();
 
@@ -51,6 +52,16 @@ final class VolumeIndex {
         addWritableVolume(volume);
       }
     }
+    Set<Integer> metadataNodeIds = new HashSet<>();
+    map.groups().forEach(group -> group.replicas().forEach(node -> metadataNodeIds.add(node.id())));
+    writableVolumes.stream()
+        .filter(volume ->
+            volume.replicas().stream().map(NodeRef::id).allMatch(metadataNodeIds::contains))
+        .forEach(overflowVolumes::add);
+    if (overflowVolumes.size() == writableVolumes.size()) {
+      overflowVolumes.clear();
+    }
+    (overflowVolumes.isEmpty() ? writableVolumes : overflowVolumes).forEach(this::indexByNode);
     for (NodeInfo node : map.nodes()) {
       if (!node.live()) {
         deadNodeIds.add(node.ref().id());
@@ -65,6 +76,9 @@ final class VolumeIndex {
     writableByReplicaSet
         .computeIfAbsent(ReplicaSet.of(volume.replicas()), _ -> new ArrayList<>())
         .add(volume);
+  }
+
+  private void indexByNode(Volume volume) {
     for (NodeRef replica : volume.replicas()) {
       List<Volume> ofNode = writableByNodeId.computeIfAbsent(replica.id(), _ -> new ArrayList<>());
       if (ofNode.size() == MAX_VOLUMES_PER_LEADER) {
@@ -113,6 +127,15 @@ final class VolumeIndex {
     return nodes.size() == REPLICA_COUNT
         ? writableByReplicaSet.getOrDefault(ReplicaSet.of(nodes), List.of())
         : List.of();
+  }
+
+  /**
+   * Returns the volumes for small blobs that their own cell cannot take: the writable ones on
+   * metadata nodes alone, to which a gateway has open connections. Empty if no other volume is
+   * writable, because there is then nothing to prefer.
+   */
+  List<Volume> listOverflowVolumes() {
+    return overflowVolumes;
   }
 
   /**

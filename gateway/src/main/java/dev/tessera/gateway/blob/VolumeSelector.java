@@ -11,7 +11,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -89,34 +91,47 @@ final class VolumeSelector {
   }
 
   /**
-   * Returns one of {@code localVolumes} whose replicas are all healthy and not slow, or else the
-   * result of {@link #selectTarget()}, unless that too has only two copies.
+   * Returns one of {@code localVolumes} whose replicas are all healthy and not slow, or else such
+   * an overflow volume, or else the result of {@link #selectTarget()}, unless that too has only two
+   * copies.
    */
   @Nullable Target selectTarget(List<Volume> localVolumes) {
-    int count = Math.min(localVolumes.size(), MAX_TARGET_COUNT);
-    int start = count > 1 ? random.nextInt(localVolumes.size()) : 0;
-    for (int step = 0; step < count; step++) {
-      Volume volume = localVolumes.get((start + step) % localVolumes.size());
-      if (!isRejected(volume)
-          && areResponsive(volume.replicas())
-          && !hasUnavailableReplica(volume)) {
-        return new Target(volume, volume.replicas(), 0);
-      }
+    if (localVolumes.isEmpty()) {
+      return selectTarget();
     }
-    Target best = selectTarget();
-    if (best == null || best.skippedNodeId() == 0) {
-      return best;
+    Target target = findTarget(localVolumes, this::useAllReplicas);
+    if (target == null) {
+      target = findTarget(directory.getIndex().listOverflowVolumes(), this::useAllReplicas);
+    }
+    if (target == null) {
+      target = selectTarget();
+    }
+    if (target == null || target.skippedNodeId() == 0) {
+      return target;
     }
     // No volume takes three copies, as without a zone. Other nodes would need new connections.
+    return Objects.requireNonNullElse(findTarget(localVolumes, this::skipFailedReplica), target);
+  }
+
+  /** Visits some of {@code volumes} from a random index, until one has a target. */
+  private @Nullable Target findTarget(
+      List<Volume> volumes, Function<Volume, @Nullable Target> createTarget) {
+    int count = Math.min(volumes.size(), MAX_TARGET_COUNT);
+    int start = count > 1 ? random.nextInt(volumes.size()) : 0;
     for (int step = 0; step < count; step++) {
-      Volume volume = localVolumes.get((start + step) % localVolumes.size());
-      Target local =
-          isRejected(volume) || hasUnavailableReplica(volume) ? null : skipFailedReplica(volume);
-      if (local != null) {
-        return local;
+      Volume volume = volumes.get((start + step) % volumes.size());
+      Target target =
+          isRejected(volume) || hasUnavailableReplica(volume) ? null : createTarget.apply(volume);
+      if (target != null) {
+        return target;
       }
     }
-    return best;
+    return null;
+  }
+
+  /** Returns null unless all replicas are responsive. */
+  private @Nullable Target useAllReplicas(Volume volume) {
+    return areResponsive(volume.replicas()) ? new Target(volume, volume.replicas(), 0) : null;
   }
 
   /** Returns one of the best targets, or null if no volume can store two copies. */

@@ -10,6 +10,7 @@ import dev.tessera.protocol.blob.BlobRpc;
 import dev.tessera.protocol.blob.BlobRpc.WriteBlobs;
 import dev.tessera.protocol.blob.BlobRpc.WriteStatus;
 import dev.tessera.protocol.cluster.ClusterMap;
+import dev.tessera.protocol.cluster.GroupPlacement;
 import dev.tessera.protocol.cluster.NodeInfo;
 import dev.tessera.protocol.cluster.Volume;
 import dev.tessera.protocol.metadata.EpochRecord;
@@ -63,6 +64,7 @@ class CellWriteTest implements RpcClient {
               .mapToObj(id -> new Volume(id, 1, createNodes(3 * id - 2, 3 * id - 1, 3 * id), true))
               .toList());
   private List<NodeRef> groupReplicas = createNodes(1, 2, 3);
+  private List<GroupPlacement> groups = List.of();
   private int wireVersion = WireVersions.VERSION_4;
   private List<NodeRef> deadNodes = List.of();
   private Fault fault;
@@ -155,13 +157,45 @@ class CellWriteTest implements RpcClient {
             fault == Fault.SATURATED_CELL ? blobs.size() / 2 : blobs.size());
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void prefersAnotherCellToNodesWithoutMetadata(Fault injected) {
+    fault = injected;
+    placeGroupsOnTwoCells();
+    volumes.add(new Volume(5, 1, createNodes(1, 8, 12), true));
+
+    assertThat(writeBlobs(BLOB_LENGTH))
+        .extracting(BlobRef::volumeId)
+        .contains(2)
+        .isSubsetOf(CELL_VOLUME_ID, 2);
+  }
+
+  @Test
+  void usesNodesWithoutMetadataIfEveryCellIsFull() {
+    fault = Fault.FULL_NODE;
+    faultyNodeIds = Set.of(2, 5);
+    placeGroupsOnTwoCells();
+
+    assertThat(writeBlobs(BLOB_LENGTH)).extracting(BlobRef::volumeId).isSubsetOf(3, 4);
+  }
+
+  private void placeGroupsOnTwoCells() {
+    groups =
+        IntStream.rangeClosed(1, 2)
+            .mapToObj(id -> {
+              List<NodeRef> replicas = volumes.get(id - 1).replicas();
+              return new GroupPlacement(id, replicas, List.of(), replicas, 0);
+            })
+            .toList();
+  }
+
   /** The blob with index {@code i} has a key whose leader is replica {@code i % 3}. */
   private List<BlobRef> writeBlobs(int length) {
     List<NodeInfo> nodes =
         deadNodes.stream()
             .map(node -> new NodeInfo(node, "", NodeInfo.Role.STORAGE, "", "", false, false))
             .toList();
-    ClusterMap map = new ClusterMap(1, nodes, List.of(), volumes, wireVersion);
+    ClusterMap map = new ClusterMap(1, nodes, groups, volumes, wireVersion);
     BlobQueues queues =
         new BlobQueues(
             BatchLoop.createShared(scheduler, new FixedBatchPolicy(3_000_000, false), metrics),
