@@ -8,6 +8,7 @@ import dev.tessera.protocol.metadata.MetadataRpc;
 import dev.tessera.protocol.metadata.Mutation;
 import dev.tessera.protocol.metadata.MutationResult;
 import dev.tessera.protocol.metadata.MutationStatus;
+import dev.tessera.protocol.metadata.WriteOrderRpc;
 import dev.tessera.rpc.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,7 +107,7 @@ class SaturatedWriteTest {
     for (GatewayNode gateway : cluster.getGateways()) {
       int maxMillis =
           gateway.equals(cluster.getGateways().getFirst()) ? firstDelayMillis : secondDelayMillis;
-      network.setWriteDelay(gateway, () -> simulator.drawInt(maxMillis / 3, maxMillis));
+      network.setCallDelay(gateway, List.of(MetadataRpc.WRITE, MetadataRpc.RELAY_WRITE, WriteOrderRpc.RELEASE_KEY), () -> simulator.drawInt(maxMillis / 3, maxMillis));
       for (int index = 0; index < clientsPerGateway; index++) {
         scheduleWrite(gateway);
       }

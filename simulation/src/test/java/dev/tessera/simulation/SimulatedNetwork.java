@@ -1,7 +1,5 @@
 package dev.tessera.simulation;
 
-import dev.tessera.protocol.metadata.MetadataRpc;
-import dev.tessera.protocol.metadata.WriteOrderRpc;
 import dev.tessera.rpc.Futures;
 import dev.tessera.rpc.RpcClient;
 import dev.tessera.rpc.RpcException;
@@ -33,6 +31,8 @@ final class SimulatedNetwork {
   private record Hold(
       long sequence, Node client, List<RpcMethod<?, ?>> methods, List<Runnable> responses) {}
 
+  private record CallDelay(List<RpcMethod<?, ?>> methods, IntSupplier millis) {}
+
   private final Simulator simulator;
   private final Observer observer;
   private final Map<String, Node> nodesByAddress = new HashMap<>();
@@ -40,7 +40,7 @@ final class SimulatedNetwork {
   private final Map<Node, Map<Integer, Deque<Runnable>>> retainedRequests = new HashMap<>();
   private final List<Integer> silentMethodIds = new ArrayList<>();
   private final List<Hold> holds = new ArrayList<>();
-  private final Map<Node, IntSupplier> writeDelays = new HashMap<>();
+  private final Map<Node, CallDelay> callDelays = new HashMap<>();
   private double faultProbability;
   private PacketCounter packets;
   private List<RpcMethod<?, ?>> slowMethods = List.of();
@@ -74,9 +74,9 @@ final class SimulatedNetwork {
     slowMethods = methods;
   }
 
-  /** Delays each metadata write of {@code client}, and its response, as saturated queues do. */
-  void setWriteDelay(Node client, IntSupplier delayMillis) {
-    writeDelays.put(client, delayMillis);
+  /** Delays each call of {@code methods}, and its response, as saturated queues do. */
+  void setCallDelay(Node client, List<RpcMethod<?, ?>> methods, IntSupplier delayMillis) {
+    callDelays.put(client, new CallDelay(methods, delayMillis));
   }
 
   /** Drops what {@code sender} sends to {@code receiver}, until the returned action runs. */
@@ -167,7 +167,7 @@ final class SimulatedNetwork {
       simulator.updateDigest(encodedRequest);
       scheduler.schedule(timeoutMillis, this::failWithTimeout);
       if (packets == null) {
-        runAfterWriteDelay(() -> sendMessage(client, server, slow, this::deliverRequest));
+        runAfterCallDelay(() -> sendMessage(client, server, slow, this::deliverRequest));
       } else {
         packets.getConnection(client, scheduler, server).sendRequest(this::deliverRequest);
       }
@@ -180,12 +180,10 @@ final class SimulatedNetwork {
       return result;
     }
 
-    private void runAfterWriteDelay(Runnable send) {
-      IntSupplier delayMillis = writeDelays.get(client);
-      if (delayMillis != null
-          && List.of(MetadataRpc.WRITE, MetadataRpc.RELAY_WRITE, WriteOrderRpc.RELEASE_KEY)
-              .contains(method)) {
-        simulator.scheduleMicros(1_000L * delayMillis.getAsInt(), send);
+    private void runAfterCallDelay(Runnable send) {
+      CallDelay delay = callDelays.get(client);
+      if (delay != null && delay.methods().contains(method)) {
+        simulator.scheduleMicros(1_000L * delay.millis().getAsInt(), send);
       } else {
         send.run();
       }
@@ -250,7 +248,7 @@ final class SimulatedNetwork {
             .getConnection(client, scheduler, server)
             .sendResponse(window, () -> scheduler.execute(completion));
       } else if (!silentMethodIds.contains(method.id())) {
-        runAfterWriteDelay(
+        runAfterCallDelay(
             () -> sendMessage(server, client, slow, () -> scheduler.execute(completion)));
       }
     }

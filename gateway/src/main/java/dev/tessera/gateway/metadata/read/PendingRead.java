@@ -20,6 +20,7 @@ final class PendingRead {
   private final ResultBudget budget;
   private long reservedBytes;
   private boolean hedged;
+  private int failureCount;
   private volatile boolean isFinished;
 
   PendingRead(
@@ -73,6 +74,11 @@ final class PendingRead {
   /** Returns whether a hedge is queued or in flight. */
   boolean isHedged() {
     return hedged;
+  }
+
+  /** Returns the number of failed attempts, including this one. */
+  int countFailure() {
+    return ++failureCount;
   }
 
   void setHedged(boolean hedged) {

@@ -33,6 +33,9 @@ public final class ValidatedReads {
   /** About twice the batches by which a busy follower lags. */
   private static final int RECENT_BATCH_COUNT = 4;
 
+  /** Each new epoch ends a slow refill, but not a hedge (journal/writes-under-saturation.md). */
+  private static final int HEDGED_FAILURE_COUNT = 2;
+
   private final ReadQueues localQueues;
   private final ReadQueues sharedQueues;
   private final GroupCalls calls;
@@ -269,6 +272,9 @@ public final class ValidatedReads {
       if (!failed) {
         failed = true;
         read.traceRetry();
+        if (read.countFailure() >= HEDGED_FAILURE_COUNT) {
+          hedges.hedgeRead(channel.getGroupId(), read, query);
+        }
         if (calls.getRecord(channel.getGroupId()).epoch() == channel.getEpoch()
             || calls.getScheduler().getMillis() >= read.getDeadlineMillis()) {
           retryRead(read, channel.getGroupId());
