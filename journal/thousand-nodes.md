@@ -20,10 +20,26 @@ The gain of each was not measured by itself.
 Writes waited 3 to 6 s for their blobs. A gateway notices the return seconds before the map does, and by reading, it then left each cell because of a node that the map called dead.
 It wrote to random blob nodes instead, which the map called dead too, over new connections. It now ignores the map's hint while every volume has such a node.
 
+## Handshakes after a zone's return
+
+A later run of 13344e26 had 1,069 processes on 500 machines. The zone's return cost 5.4 s for the median generator, and 8.5 s for the worst. The logs show no replacement of a witness for missing confirmations, and these bursts:
+
+| Second | Observation | Cause, by reading | Change |
+|--:|---|---|---|
+| 0.5 | Each metadata node suspects up to 280 blob nodes of the zone | Each leader probed every node with a backlog of deletions at once | It takes 8 nodes a second. |
+| 1 | The gateways outside suspect them too, 17,000 times | A sample of the zone was slow, so each gateway probed all members | For 20 s after a return, no zone of over 32 members is probed so. |
+| 1 | Most of the suspicions follow 100 to 300 ms of silence | The timeout assumed an open connection | The first response after a return may take 1 s. |
+| 3 to 6 | The blob nodes of all zones are suspected, up to 11,000 times a second | Probably the handshakes, and further probes of whole zones | The same |
+
+Each change has a test that counts calls or suspicions in virtual time. Their gain on a fleet is not measured by itself.
+**Left as it is:** a blob node that finds a peer's tombstone asks all metadata nodes within a second, although the leader's deletion may be on its way. Waiting for that would also delay the handover of volumes.
+
 ## Status
 
 - It printed 921 rows and 816 lines about low space. It now prints totals from 100 nodes on, and five lines for each kind of advice.
 - A group counted as unavailable between the heartbeats of its old and its new leader, as when a restarted node gets its leadership back. That fits [an earlier observation](hundred-million-objects.md), whose output was not kept. Such a group is now only degraded, for 2.5 s.
+- With 1,069 processes, it was often `degraded` without a fault. The samples show a volume during its move, nodes that missed their heartbeats, or one group; the advice for the others was not kept.
+  One `unavailable` came within 3 s of the coordinators' election, when about 30% of the running nodes had not reported to the new leader. Neither was changed.
 
 ## Counted and left
 

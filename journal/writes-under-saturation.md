@@ -74,6 +74,11 @@ The other runs had 3.5 to 4.6 s at the same point, and only the last one passed.
 A run of c8223396 with `--seed 2 --duration 150 --faults kill,pause,cut --roles storage,storage,witness` failed. In one of its six faults, a write took 5.6 s in a single request, 20 s after a killed node's restart; the other five had at most 3.2 s.
 A download of a deleted object also reached its client's timeout of 40 s, without an error in the gateway's log. The write was not traced. The slow requests are KI-92.
 
+## Reads between epoch changes
+
+Each new epoch ends a read's refill, and only a late *validation* caused a hedge. So a read whose refill took about as long as an epoch started again and again. It is now hedged at its second failure; a hedge outlasts epochs.
+In `SaturatedReadTest`, a range moves twice a second and each message of a refill takes up to 500 ms. The longest of 300 reads fell from 6.3 to 1.9 s, and those over 5 s from 16 to none. The real processes were not run again.
+
 ## A later check
 
 A model that did not write these changes checked two of their results.

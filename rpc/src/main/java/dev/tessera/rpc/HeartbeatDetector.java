@@ -371,10 +371,13 @@ public final class HeartbeatDetector implements FailureDetector {
       return tickClockMillis <= watchDeadlineMillis;
     }
 
-    /** The first response also needs a handshake, possibly between two cold processes. */
+    /**
+     * The first response also needs a handshake, possibly between two cold processes. So does the
+     * first after the return of the peer's zone.
+     */
     private double getTimeoutMillis() {
       double peerTimeoutMillis =
-          lastResponseMillis == NEVER
+          lastResponseMillis == NEVER || zones.hasReturnedAfter(address, lastResponseMillis)
               ? (double) MAX_TIMEOUT_MILLIS
               : Math.min((double) MAX_TIMEOUT_MILLIS, TIMEOUT_TO_DELAY_RATIO * delayMillis);
       return Math.max(peerTimeoutMillis, MIN_TIMEOUT_MILLIS + starvationMillis);

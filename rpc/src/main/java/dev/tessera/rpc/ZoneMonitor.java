@@ -55,6 +55,15 @@ final class ZoneMonitor {
   private static final long SAMPLE_TIMEOUT_MILLIS = 400;
   private static final long SWEEP_PERIOD_MILLIS = 10_000;
 
+  /**
+   * After a zone's return, all processes reconnect at once. A sample is then slow, and probes of
+   * all members would add a handshake for each of them (journal/thousand-nodes.md).
+   */
+  private static final long RECONNECTION_MILLIS = 20_000;
+
+  /** Probing all members of a zone up to this size is always cheap. */
+  private static final int MAX_SMALL_ZONE_SIZE = 32;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
   private static final Logger LOG = LoggerFactory.getLogger(ZoneMonitor.class);
 
@@ -148,9 +157,23 @@ final class ZoneMonitor {
     if (zone != null
         && !zone.isSuspected
         && zone.sample == null
+        && (zone.members.size() <= MAX_SMALL_ZONE_SIZE || !isReconnecting())
         && nowMillis - zone.lastSweepMillis >= SWEEP_PERIOD_MILLIS) {
       zone.sample = new Probe(zone, zone.takeNextMembers(SAMPLE_SIZE));
     }
+  }
+
+  /**
+   * Returns whether the zone of {@code address} has ceased to be suspected after {@code millis}.
+   */
+  boolean hasReturnedAfter(String address, long millis) {
+    Zone zone = zonesByAddress.get(address);
+    return zone != null && zone.returnMillis > millis;
+  }
+
+  private boolean isReconnecting() {
+    return zonesByName.values().stream()
+        .anyMatch(zone -> nowMillis - zone.returnMillis < RECONNECTION_MILLIS);
   }
 
   /** Runs after the peers' tick. */
@@ -227,6 +250,7 @@ final class ZoneMonitor {
     private long checkStartMillis = NEVER;
     private long lastKeepaliveMillis = NEVER;
     private long lastSweepMillis = NEVER;
+    private long returnMillis = NEVER;
     private int nextMemberIndex = SENTINEL_COUNT;
     private @Nullable Probe check;
     private @Nullable Probe sample;
@@ -352,6 +376,9 @@ final class ZoneMonitor {
         suspectsAnyZone = zonesByName.values().stream().anyMatch(zone -> zone.isSuspected);
         // A returned zone's connections are closed, and it may fail again.
         lastKeepaliveMillis = suspected ? nowMillis : NEVER;
+        if (!suspected) {
+          returnMillis = nowMillis;
+        }
         members.forEach(peers::onSuspicionChanged);
         LOG.info("Zone name={} has suspected={}, memberCount={}", name, suspected, members.size());
       }

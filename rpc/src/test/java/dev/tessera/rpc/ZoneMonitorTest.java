@@ -27,6 +27,7 @@ class ZoneMonitorTest implements RpcClient, Scheduler {
   private final Set<Integer> calledIds = new HashSet<>();
   private HeartbeatDetector detector;
   private Random random;
+  private int zoneSize = ZONE_SIZE;
   private long timerLatenessMillis;
   private LongSupplier latencyMillis = () -> 2;
   private IntPredicate isCutOff = _ -> false;
@@ -107,13 +108,56 @@ class ZoneMonitorTest implements RpcClient, Scheduler {
     assertThat(calledIds).hasSizeBetween(12, 13);
   }
 
+  /** Only the members that were called before respond in time. */
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void probesFewMembersOfALargeZoneThatHasJustReturned(long seed) {
+    zoneSize = 256;
+    startDetector(seed);
+    cutOffAndReconnectFirstZone();
+    IntStream.range(0, zoneSize).forEach(id -> stallEndMillisById.put(id, getMillis() + 5_000));
+    stallEndMillisById.keySet().removeIf(id -> id != 0 && calledIds.contains(id));
+    calledIds.clear();
+
+    for (int step = 0; step < 20; step++) {
+      clock.advanceClock(100);
+      detector.probeZone(LEADER);
+    }
+
+    assertThat(calledIds).hasSizeLessThan(32);
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void waitsForTheHandshakeOfAMemberOfAZoneThatHasReturned(long seed) {
+    startDetector(seed);
+    detector.probePeer("1");
+    clock.advanceClock(100);
+    cutOffAndReconnectFirstZone();
+    isCutOff = id -> id == 1;
+
+    detector.probePeer("1");
+
+    clock.advanceClock(700);
+    assertThat(listSuspectedIds()).isEmpty();
+    clock.advanceClock(500);
+    assertThat(listSuspectedIds()).containsExactly(1);
+  }
+
+  private void cutOffAndReconnectFirstZone() {
+    isCutOff = id -> id < zoneSize;
+    clock.advanceClock(8_000);
+    isCutOff = _ -> false;
+    clock.advanceClock(500);
+  }
+
   private void startDetector(long seed) {
     random = new Random(seed);
     detector = new HeartbeatDetector(this, this, seed);
     detector.start();
     detector.setZones(
-        IntStream.range(0, 3 * ZONE_SIZE)
-            .mapToObj(id -> new ZoneMember(Integer.toString(id), "zone" + id / ZONE_SIZE, true))
+        IntStream.range(0, 3 * zoneSize)
+            .mapToObj(id -> new ZoneMember(Integer.toString(id), "zone" + id / zoneSize, true))
             .toList());
     clock.scheduleRepeating(100, () -> detector.watchPeer(LEADER));
     clock.advanceClock(20_000 + random.nextInt(20_000));

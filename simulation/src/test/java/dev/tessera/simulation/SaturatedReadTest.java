@@ -66,8 +66,8 @@ class SaturatedReadTest {
 
     assertThat(cluster.getGroup(1).getRecord().epoch()).isGreaterThan(50);
     assertThat(latenciesMillis)
-        .allSatisfy(
-            latency -> assertThat(latency).isCompletedWithValueMatching(millis -> millis <= P4_LIMIT_MILLIS));
+        .allSatisfy(latency ->
+            assertThat(latency).isCompletedWithValueMatching(millis -> millis <= P4_LIMIT_MILLIS));
   }
 
   /** Moves the range between the groups 1 and 2. */

@@ -107,7 +107,10 @@ class SaturatedWriteTest {
     for (GatewayNode gateway : cluster.getGateways()) {
       int maxMillis =
           gateway.equals(cluster.getGateways().getFirst()) ? firstDelayMillis : secondDelayMillis;
-      network.setCallDelay(gateway, List.of(MetadataRpc.WRITE, MetadataRpc.RELAY_WRITE, WriteOrderRpc.RELEASE_KEY), () -> simulator.drawInt(maxMillis / 3, maxMillis));
+      network.setCallDelay(
+          gateway,
+          List.of(MetadataRpc.WRITE, MetadataRpc.RELAY_WRITE, WriteOrderRpc.RELEASE_KEY),
+          () -> simulator.drawInt(maxMillis / 3, maxMillis));
       for (int index = 0; index < clientsPerGateway; index++) {
         scheduleWrite(gateway);
       }

@@ -13,6 +13,7 @@ import dev.tessera.rpc.Empty;
 import dev.tessera.rpc.NodeRef;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ final class BacklogDelivery {
   static final long MAX_ROW_AGE_MILLIS = Duration.ofDays(1).toMillis();
 
   private static final int MAX_PAGE_BLOB_COUNT = 16_384;
-  private static final int MAX_CONCURRENT_NODES = 16;
+  private static final int MAX_NODES_PER_ROUND = 8;
 
   private final LeaderTerm term;
   private final DeletionSender sender;
@@ -54,19 +55,14 @@ final class BacklogDelivery {
     trimCount += missed.isEmpty() ? 0 : 1;
   }
 
-  /** Delivers pages until no node that responds has any left. */
+  /** Delivers pages to a few nodes, until none of them that responds has any left. */
   CompletableFuture<Empty> deliverBacklogs() {
     if ((isLoaded && nodeIds.isEmpty()) || term.getState().references() == null) {
       return completedFuture(Empty.INSTANCE);
     }
     return loadNodeIds()
         .thenCompose(_ -> {
-          List<NodeRef> nodes =
-              new ArrayList<>(
-                  term.getNode().clusterMap().get().nodes().stream()
-                      .map(NodeInfo::ref)
-                      .filter(node -> hasBacklog(node.id()))
-                      .toList());
+          List<NodeRef> nodes = selectNodes();
           return sender
               .probeNodes(nodes)
               .thenCompose(failedNodes -> {
@@ -74,6 +70,22 @@ final class BacklogDelivery {
                 return deliverPages(nodes);
               });
         });
+  }
+
+  /** Draws a few of many, because each node of a zone that has returned needs a new connection. */
+  private List<NodeRef> selectNodes() {
+    List<NodeRef> nodes =
+        new ArrayList<>(
+            term.getNode().clusterMap().get().nodes().stream()
+                .map(NodeInfo::ref)
+                .filter(node -> hasBacklog(node.id()))
+                .toList());
+    if (nodes.size() > MAX_NODES_PER_ROUND) {
+      nodes.removeIf(node -> term.getNode().rpc().getFailureDetector().isSuspected(node.address()));
+      Collections.shuffle(nodes, term.getNode().random());
+      nodes.subList(Math.min(nodes.size(), MAX_NODES_PER_ROUND), nodes.size()).clear();
+    }
+    return nodes;
   }
 
   private CompletableFuture<Empty> loadNodeIds() {
@@ -89,12 +101,11 @@ final class BacklogDelivery {
         });
   }
 
-  /** Sends one page to some of {@code liveNodes}, and drops the obsolete rows of all nodes. */
+  /** Sends one page to each of {@code liveNodes}, and drops the obsolete rows of all nodes. */
   private CompletableFuture<Empty> deliverPages(List<NodeRef> liveNodes) {
     Map<Integer, NodeRef> receivers = new TreeMap<>();
     liveNodes.stream()
         .filter(node -> hasBacklog(node.id()))
-        .limit(MAX_CONCURRENT_NODES)
         .forEach(node -> receivers.put(node.id(), node));
     List<Integer> readNodeIds = List.copyOf(nodeIds);
     ClusterMap map = term.getNode().clusterMap().get();

@@ -32,7 +32,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,6 +48,8 @@ class DeletionBacklogTest implements RpcClient {
   private final TestGroup group = new TestGroup();
   private final Set<String> downAddresses = new HashSet<>(Set.of("second"));
   private final Map<String, List<Long>> blobIdsByAddress = new HashMap<>();
+  private List<NodeRef> nodes = NODES;
+  private List<NodeRef> firstVolumeReplicas = NODES.subList(0, 2);
   private long clockMillis;
   private long mapVersion = 1;
   private int callCount;
@@ -98,6 +102,24 @@ class DeletionBacklogTest implements RpcClient {
     assertThat(blobIdsByAddress).containsOnlyKeys("first");
   }
 
+  @Test
+  void callsOnlyAFewNodesAtATimeAfterManyHaveReturned() {
+    nodes = IntStream.range(100, 200).mapToObj(id -> new NodeRef(id, "node" + id)).toList();
+    firstVolumeReplicas = nodes;
+    nodes.forEach(node -> downAddresses.add(node.address()));
+    group.write(createPut("key", "etag", 4));
+    group.write(new Mutation.DeleteObject(createKey("key"), Condition.NONE));
+    advanceClocks(12_000);
+    blobIdsByAddress.clear();
+
+    downAddresses.clear();
+    advanceClocks(1_000);
+    assertThat(blobIdsByAddress).hasSize(8);
+
+    advanceClocks(13_000);
+    assertThat(blobIdsByAddress.values()).hasSize(100).containsOnly(List.of(4L));
+  }
+
   @Override
   @SuppressWarnings("unchecked")
   public <Q, R> CompletableFuture<R> call(
@@ -124,11 +146,11 @@ class DeletionBacklogTest implements RpcClient {
   private ClusterMap createMap() {
     return new ClusterMap(
         mapVersion,
-        NODES.stream()
+        nodes.stream()
             .map(node -> new NodeInfo(node, "storage", NodeInfo.Role.STORAGE, "", "", true, false))
             .toList(),
         List.of(new GroupPlacement(1, NODES, List.of(), NODES, 0)),
-        List.of(new Volume(1, 1, NODES.subList(0, 2), true), new Volume(2, 1, NODES, true)),
+        List.of(new Volume(1, 1, firstVolumeReplicas, true), new Volume(2, 1, NODES, true)),
         ReferenceRpc.BACK_REFERENCES_VERSION);
   }
 
