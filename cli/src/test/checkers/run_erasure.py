@@ -178,14 +178,29 @@ class FaultDriver:
         self.change_disk("add", node)
 
     def restart_groups(self, _):
-        """Loses two nodes. The writers wait until the survivors have every write, so that the restart may lose none."""
+        """Loses two replicas of a group. The third has every write of the load, but misses the deletion of other buckets, whose rows return."""
+        def send_request(method, path, body=b""):
+            asyncio.run(self.load.create_connection(0).require_success(method, path, body=body))
+        buckets = [f"deleted-{self.random.getrandbits(32):x}" for _ in range(3)]
+        paths = [f"/{bucket}/{key}" for bucket in buckets for key in "abc"]
+        for bucket in buckets:
+            send_request("PUT", f"/{bucket}")
+        for path in paths:
+            send_request("PUT", path, bytes(5000))
+        for bucket in buckets:
+            require_success(self.cluster, "bucket", "split", bucket, "--at=b", "--at=c")
         self.load.is_paused = True
         harness.wait_until(lambda: self.load.active_count == 0, 60, "idle writers")
         time.sleep(3)
         self.wait_for_health()
-        nodes = self.random.sample(self.cluster.get_nodes("storage"), 2)
+        groups = json.loads(require_success(self.cluster, "cluster", "status", "--json"))["groups"]
+        survivor, *nodes = (self.cluster.nodes[name] for name in self.random.choice(groups)["replicas"])
+        survivor.kill()
+        for path in paths + [f"/{bucket}" for bucket in buckets]:
+            send_request("DELETE", path)
         for node in nodes:
             node.kill()
+        survivor.start()
         for node in nodes:
             node.wipe_disk()
             self.create_disk(node)
