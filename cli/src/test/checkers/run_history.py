@@ -30,7 +30,7 @@ FAULTS = dict(kill=4, terminate=2, pause=4, pause_30=1, cut=3, cut_outbound=2, c
               overlap=1, overlap_kill=0.5, nested_in_storage=1, nested_in_coordinators=1, no_descriptors=0.5)
 DISK_FAULTS = dict(power_cut=3, power_cut_all=1.5, power_cut_all_repeated=2, power_cut_all_one_late=2, io_error=2, read_only=3,
                    freeze=2, full=3, full_and_kill=1.5, full_all=1, nearly_full=1.5)
-PATH_COUNTERS = re.compile(r"tessera_(batch_items|pool_\w+_tasks|metadata_refill_blobs|overtaken_writes|repeated_writes)_total")
+PATH_COUNTERS = re.compile(r"tessera_(batch_items|pool_\w+_tasks|metadata_refill_blobs|overtaken_writes|repeated_writes|s3_queued_requests_shed)_total")
 
 
 class PathSampler(threading.Thread):
