@@ -398,6 +398,12 @@ final class BlobCluster implements AutoCloseable {
   @Override
   public void close() throws Exception {
     nodes.forEach(FaultyNode::stop);
+    // The thread of an open server would keep the direct buffers of all nodes reachable.
+    for (AutoCloseable resource : resources) {
+      if (resource instanceof NettyRpcServer) {
+        resource.close();
+      }
+    }
     loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     for (AutoCloseable resource : resources) {
       if (resource instanceof BlobCache) {
