@@ -30,14 +30,15 @@ The limit is 2 mean loads times seconds, and grows by 60 for each recent correct
 | 35% | A new planner every 2 minutes | 236; 216 (1.23) | 89; 84 (1.33) | 24; 20 (1.55) |
 
 **The price is a busier busiest node while loads drift.** The fleet's storage nodes were 40% idle, and it was fastest without any move. A growth of 120 instead of 60 saved few moves.
-The first spreading of a bucket is unchanged, because each of its moves has an idle destination.
+The first spreading of a bucket is unchanged, because each of its moves has an idle destination. Six real storage nodes on four starved cores all took writes after 14.3 s, against 17.1 s with c76d4c5b, in one run each.
 
 ## Ascending names under overload
 
 With [921 processes](thousand-nodes.md), a prefix with ascending names caused 40 moves in 40 s. Its writes probably arrived seconds out of order, which is longer than a sample, so each part of their window had a stable share.
 A source now compares the first third of a prefix's sampled writes with the last. If ten of the later keys exceed all earlier ones, and the median rises too, a move must also pay off with all of those writes at the prefix's end.
 
-In the model, with writes that are up to 3, 6 and 12 s late, the moves of 40 s fell from about 26, 133 and 117 to none, on three seeds. This has not run on real processes.
+In the model, with writes that are up to 3, 6 and 12 s late, the moves of 40 s fell from about 26, 133 and 117 to none, on three seeds.
+Six real storage nodes on four starved cores, with 2,048 connections, made 2 moves in 25 s against 5 with c76d4c5b, in one run each. So some remain.
 
 - **Replacing the sampled keys failed.** The writes then looked stable, and ascending reads caused moves.
 - **A pause after moves whose load vanishes was not built.** It would also delay a new bucket whose load starts as another's ends.
