@@ -397,7 +397,8 @@ final class Connection extends ChannelInboundHandlerAdapter
   }
 
   void sendResponse(Exchange current, S3Response response) {
-    if (listener.revoked) {
+    // A request of an evicted connection may have been dropped, and its error must not be sent.
+    if (!isConnected()) {
       channel.close(); // The write below then fails, which releases the response.
     }
     RequestBody body = current.getBody();
