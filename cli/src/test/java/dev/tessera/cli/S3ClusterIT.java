@@ -197,6 +197,30 @@ class S3ClusterIT {
         .containsPattern("noisy: [1-9]\\d* requests/s");
   }
 
+  @Test
+  void givesEachNoisyUserItsOwnDataSetInOneStateFile() {
+    for (String scenario : List.of("noisy-hot-key", "noisy-listings")) {
+      cluster
+          .runCommand(
+              "bench",
+              "--scenario=" + scenario,
+              "--scenario-connections=1",
+              "--bucket=shared-state",
+              "--state=" + directory.resolve("noisy.state"),
+              "--objects=50",
+              "--mix=get=1",
+              "--rate=10",
+              "--warm-up=0",
+              "--duration=1s",
+              "--threads=1")
+          .requireSuccess();
+    }
+
+    // The main traffic and the listings have 50 keys each, and the hot key has its own.
+    assertThat(reader.listObjectsV2(request -> request.bucket("shared-state")).keyCount())
+        .isEqualTo(101);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"partial-prefixes", "video-ranges", "metadata-copies"})
   void servesAShapeOfTheLoadGeneratorAndItsControl(String scenario) {

@@ -70,23 +70,26 @@ final class ClientShapes {
   }
 
   List<TrafficSpec> createSlowUploads() {
-    return createUploads(Scenarios.VIRAL_SIZES, SLOW_UPLOAD_RATE, Link.ofBodyDelay(ROUND_TRIP));
+    return createUploads(
+        "uploads", Scenarios.VIRAL_SIZES, SLOW_UPLOAD_RATE, Link.ofBodyDelay(ROUND_TRIP));
   }
 
   List<TrafficSpec> createCellularUploads() {
     return createUploads(
+        "cellular-uploads",
         SizeDistribution.ofSize(1 << 20),
         CELLULAR_UPLOAD_RATE,
         Link.ofPacketInterval(PACKET_INTERVAL));
   }
 
-  private List<TrafficSpec> createUploads(SizeDistribution sizes, double defaultRate, Link link) {
+  private List<TrafficSpec> createUploads(
+      String dataSetName, SizeDistribution sizes, double defaultRate, Link link) {
     int maxCount =
         Math.min(
             DataSetSpec.computeMaxCount(1, settings.maxLiveBytes(), sizes),
             Catalog.MAX_KEYS_PER_PREFIX);
     DataSet dataSet =
-        scenarios.openDataSet("uploads", 1, maxCount, maxCount, scenario.nameOrder(), sizes);
+        scenarios.openDataSet(dataSetName, 1, maxCount, maxCount, scenario.nameOrder(), sizes);
     double rate = requireNonNullElse(scenario.writeRate(), defaultRate);
     Pace pace =
         new Pace(
@@ -187,17 +190,20 @@ final class ClientShapes {
 
   /** The user has a session of its own, and sends its next request at once after a rejection. */
   List<TrafficSpec> createNoisyUser() {
-    // The control preloads too, so that both phases see the same stored data.
+    // The control preloads too, so that both phases see the same stored data. A state file keeps a
+    // data set by its name, so each shape of one has its own.
     DataSet dataSet =
         switch (scenario.kind()) {
           case NOISY_LISTINGS ->
               openUserDataSet(
-                  "noisy",
+                  "noisy-listings",
                   Math.min(LISTED_KEY_COUNT, settings.dataSet().initialCount()),
                   SizeDistribution.ofSize(100));
-          case NOISY_DOWNLOADS -> openUserDataSet("noisy", FEW_KEY_COUNT, Scenarios.PHOTO_SIZES);
+          case NOISY_DOWNLOADS ->
+              openUserDataSet("noisy-downloads", FEW_KEY_COUNT, Scenarios.PHOTO_SIZES);
           case NOISY_UPLOADS ->
-              openUserDataSet("noisy", UPLOADED_PHOTO_COUNT, SizeDistribution.ofSize(1 << 20));
+              openUserDataSet(
+                  "noisy-uploads", UPLOADED_PHOTO_COUNT, SizeDistribution.ofSize(1 << 20));
           default -> openUserDataSet("noisy", 1, Scenarios.VIRAL_SIZES);
         };
     session.obtainSessions("noisy", dataSet, 1);

@@ -107,7 +107,8 @@ final class ContentShapes {
 
   private DataSet openListedDataSet(int keysPerPrefix) {
     int keyCount = Math.min(LISTED_KEY_COUNT, settings.dataSet().initialCount());
-    return openFixedDataSet("listed", keyCount, Math.min(keyCount, keysPerPrefix), 100);
+    return openFixedDataSet(
+        "listed-" + keysPerPrefix, keyCount, Math.min(keyCount, keysPerPrefix), 100);
   }
 
   private TrafficSpec createOverwrites(DataSet dataSet) {
