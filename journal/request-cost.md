@@ -18,7 +18,14 @@ The shared loop was idle, and both builds woke the same threads equally often. E
 | Wake-ups per request in the last pair: S3 loops; storage RPC loops; witnesses' loops | 2.42; 4.02; 1.11 | 2.41; 4.02; 1.11 |
 
 What outlasts a load in both builds is the compaction of RocksDB and of blob segments. The earlier runs followed a closed loop, in which the newer build had written more in two runs, and had saturated the disk in the third.
-That may explain their difference.
+That may explain their difference. With the same fixed load of 125,000/s before, three runs on 32 cores gave:
+
+| One connection, requests/s | 0.2.0 | 1ff1a382 | f38f4879 |
+|---|---|---|---|
+| After the load | 1,402; 1,265; 1,598 | 1,359; 1,041; 728 | 1,047; 1,353; 1,379 |
+| On a fresh cluster | 465; 694; 463 | | 456; 618; 657 |
+
+So nothing was lost since 1ff1a382. After the load, the mean is 11% below that of 0.2.0. The ranges overlap, and that difference was not traced.
 
 ## 64 connections were delayed
 
@@ -33,6 +40,16 @@ With eight loops, one gateway delayed a closed loop of 64 by 0.3 to 1.3 ms. It t
 
 The delay was then 0 in all 36 samples. **On saturated cores, the defect had been an advantage:** 10,900, 8,200 and 10,500 requests/s with it, and 7,300, 7,300 and 8,200 without, alternately on two gateways of one cluster.
 Those gateways had eight loops for three cores, and the second had a shorter warm-up.
+
+On 32 cores, the host disturbed most of three alternating runs. The cores that it withheld are in parentheses.
+
+| 64 connections, thousand requests/s | dd23d0b2 | 88665857 |
+|---|---|---|
+| To one gateway | 16.7 (1.8); 18.0 (1.4); **21.0 (0.7)** | 14.6 (8.0); 17.6 (6.7); **37.5 (0.4)** |
+| To two gateways | 9.8 (10.9); 15.0 (7.8); 11.8 (9.9) | 10.8 (10.5); 41.9 (0.2); 21.8 (5.7) |
+
+Only the bold pair is comparable. Its read p50 fell from 1.22 to 0.55 ms, so the change stays.
+Two gateways have about 32 requests each, and showed no delay on three cores even before. They served 47,000 to 50,000/s at f38f4879, so **the goal of 70,000 is still missed**, for the [known reasons](spinning-loops.md).
 
 ## Each change by itself
 
@@ -58,15 +75,15 @@ The totals are those at 125,000/s on 32 cores. The parts of the S3 loop are its 
 | Netty's channels and allocator, and the connection | 8 | | Cache misses in about a dozen objects per connection. Bypassing them gave 2. |
 | Parsing, routing and authorization | 4 | | |
 | SigV4 and body digests | 4 | | The protocol requires them. |
-| Caches, validation, codecs, responses and writes | 16 | | No method has over 2% of the loop. |
+| Caches, validation, codecs, responses and writes | 16 | | No Java method has over 2% of the loop. |
 | Shared loops | 6 | | They follow the number of packets. A longer delay [saves 10 µs in all](batching.md#variants), and misses the read p99. |
 | Storage: RPC loops | 7 | 11 for all storage rows | Likewise |
 | Storage: applying and inserting, on three replicas | 9 | | Mostly cache misses in RocksDB. The leader's write set would save 2.5, but [no replica could outvote it](apply-thread.md). |
-| Storage: the optimizing compiler | 5 | | It fell to nothing after four minutes of load here, so only short runs have it. |
+| Storage: the optimizing compiler | 5 | | It took under 0.4 µs after about ten minutes of load here. |
 | Storage: Raft and blob logs, disk reads, compactions and the collector | 14 | | Over a dozen threads |
 | Witnesses, coordinators and the gateways' other threads | 4 | 2 | |
 | **Servers** | **92** | **31** | |
-| Generator | 33 | 17 | [The kernel takes 16](load-generator.md), and the digests of its checks 3. No other method has 2%. |
+| Generator | 33 | 17 | [The kernel takes 16](load-generator.md), and the digests of its checks 3. No other method has 3%. |
 
 Without the compiler, and with the bypass, the longer delay and the write sets, about 72 µs would remain.
 Reaching 50 would need an S3 loop without Netty's channels and with flat state for each connection, and half of the storage nodes' work for each write.
