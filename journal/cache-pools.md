@@ -4,7 +4,7 @@
 and storage cost 104 µs per request against 47. The hypothesis was that storage is expensive because of that fan-in.
 
 **Result.** Pools cut the fan-in and raise the hit rate, as designed. With 32 gateways they still lose 17 to 19% of the peak, because that hypothesis was mostly wrong there, and the limit is the gateways' network.
-With 96 gateways, storage is the limit, and they gain 10 to 19%. So they form by themselves from 64 gateways. That threshold is the midpoint of the two measured counts.
+With 96 gateways, storage is the limit, and they gain 10 to 19%. Two larger fleets then lost with them, so [they are off by default](#the-default).
 
 ## Design
 
@@ -88,6 +88,17 @@ The read was no shorter, probably because it queues in the saturated tunnels, an
 | Storage flushes per request there | 0.57 | 0.42 | 0.26 |
 
 The storage machines were only a fifth idle at the peak. The gateways' CPU time was not collected.
+
+## The default
+
+| Rule | Outcome |
+|---|---|
+| Pools from 64 gateways, the midpoint of the first two counts | [Lost 16%](time-with-slow-machines.md#on-204-machines) with 80 gateways and 36 metadata nodes |
+| Also three gateways for each metadata node (42b724a7), which fitted all three fleets | [Lost 17%](thousand-machines.md#with-and-without-pools) on the next fleet, with 100 and 24 |
+| **Off, unless an operator sets a size** (ca631438) | Chosen |
+
+Pools lost whether they ran first or second. They won only where the metadata nodes were nearly saturated, which no count of nodes predicts.
+A rule by the nodes' load was not built: pools lower that load, so the rule would oscillate without a model of both states.
 
 ## Faults
 

@@ -68,7 +68,7 @@ So the marks show no gain here, although the second column's cluster was ten min
 
 ## On 204 machines
 
-**Question.** Can one bucket serve 1,000,000 requests/s for 60 s? **Yes, once, without pools and with 184,000 requests in flight.** [Scaling](../docs/scaling.md#a-million-requests-a-second) has the method, the rates and the latencies. No smaller fleet was tried, and the keys were not read back afterwards.
+**Question.** Can one bucket serve 1,000,000 requests/s for 60 s? **Yes, once, without pools and with 184,000 requests in flight.** [Scaling](../docs/scaling.md#a-million-requests-a-second) has the method, and the figures without pools. With pools it served 802,000/s, at a read p50 of 124 ms. The build was 0abffbfb with the change of 486add4c. No smaller fleet was tried, and the keys were not read back afterwards.
 The limit is 2,920,000, a trivial server's rate for each of 80 gateways.
 
 | | Pools of 16 | No pools | No pools, 2,304 in flight |
