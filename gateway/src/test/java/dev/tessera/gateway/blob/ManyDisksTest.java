@@ -186,15 +186,16 @@ class ManyDisksTest extends BlobClusterFixture {
     assertWritesAvoidFirstVolume(disk, State.FAILED);
     restoreReplica();
 
-    assertThat(getDisk(node, disk).reason()).contains("Input/output error");
-    assertThat(listOpenFiles()).noneMatch(file -> file.startsWith(disk));
-    assertThat(
-            node.metrics
-                .get("tessera.blob.disk.faulty")
-                .tag("disk", disk.toString())
-                .gauge()
-                .value())
-        .isOne();
+    // The node reopens the disk each second until its third failure, and then keeps it closed.
+    await()
+        .pollInterval(Duration.ofMillis(20))
+        .during(Duration.ofSeconds(3))
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(() -> {
+          assertThat(getDisk(node, disk).reason()).contains("Input/output error");
+          assertThat(listOpenFiles()).noneMatch(file -> file.startsWith(disk));
+          assertThat(node.metrics.get("tessera.blob.disk.faulty").tag("disk", disk.toString()).gauge().value()).isOne();
+        });
   }
 
   @Test
