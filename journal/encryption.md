@@ -52,7 +52,7 @@ Afterwards, in alternating runs on the same four cores, with three replicas and 
 
 The gateway's share grew by about 5 µs per request, which the noise of the storage nodes hides. One of the three pairs of downloads is below 80%.
 
-On 32 cores, encrypted downloads reach only 70% to 75% of the plain rate. A later profile of a gateway, for objects of 3 MiB, found nothing needless:
+On 32 cores, encrypted downloads reached 70% to 75% of the plain rate, and 73% to 84% in three later runs. A later profile of a gateway, for objects of 3 MiB, found nothing needless:
 
 | Work | Share of 3,039 samples |
 |---|--:|

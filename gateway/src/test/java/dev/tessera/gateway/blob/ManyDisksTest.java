@@ -194,7 +194,13 @@ class ManyDisksTest extends BlobClusterFixture {
         .untilAsserted(() -> {
           assertThat(getDisk(node, disk).reason()).contains("Input/output error");
           assertThat(listOpenFiles()).noneMatch(file -> file.startsWith(disk));
-          assertThat(node.metrics.get("tessera.blob.disk.faulty").tag("disk", disk.toString()).gauge().value()).isOne();
+          assertThat(
+                  node.metrics
+                      .get("tessera.blob.disk.faulty")
+                      .tag("disk", disk.toString())
+                      .gauge()
+                      .value())
+              .isOne();
         });
   }
 
