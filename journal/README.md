@@ -4,6 +4,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Where the time goes
 
+- [Where the time goes in 0.3.0, on 96 machines](time-of-the-release.md)
 - [The figures of 0.3.0 on one machine](final-figures.md)
 - [What stands between a request and 50 µs](request-cost.md)
 - [The performance page before the release of 0.3.0](figures-before-0.3.0.md)
@@ -38,6 +39,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Scaling and batching
 
+- [The target deployment on 500 machines](thousand-machines.md)
 - [What grew with the cluster, at 921 processes](thousand-nodes.md)
 - [One decision that a node is slow](slow-nodes.md)
 - [Reads in one round trip](one-round-trip.md)
