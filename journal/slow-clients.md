@@ -38,6 +38,9 @@ It now has at least one slice read ahead, while under a quarter of the budget is
 Read-ahead doubles a slow download's memory, so half as many would fit, and the others would fall back to 64 KiB for each round trip. The slices therefore shrink from an eighth of the budget on, down to 64 KiB.
 A gateway with a heap of 4 GiB then reads ahead for about 1,000 slow downloads; that is arithmetic. `ConcurrentTransfersTest` has both cases.
 
+It costs CPU time. In one run of `--scenario slow-downloads` through two gateways side by side, a MB at 1 MiB/s took 1.2 times the CPU time of one at full speed before, and 1.4 times now.
+The download that timed out under `run_history.py --flood` was not repeated.
+
 ## Bulk uploads
 
 **A burst of 1,024 uploads still gets 503s.** Two rules against late writes limit how long an upload may queue: 10 s unread within its last 16 MiB, and 5 s from its last byte to its commit.
