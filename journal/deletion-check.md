@@ -42,4 +42,4 @@ a power cut of the loop devices of one node and of all three, I/O errors, swappe
 The search cannot see encrypted bytes. Neither power cut met a patch, so a second run on 7699d106 waited for the file `patch` before each cut.
 Its three cuts left four such files. After each, the cluster became healthy without a corrupt record or a wrong answer. These cuts lose unsynced writes but tear no block, which only `SegmentEraserTest` does.
 
-Not run: a forced recovery or a volume move between nodes beside an erasure, and real processes with a `metadata-dir`.
+Not run: real processes with a `metadata-dir`. [A later check](promise-check.md#release-030) ran a group restart and volume moves beside an erasure.
