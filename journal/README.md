@@ -4,6 +4,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 
 ## Where the time goes
 
+- [Slow links, many connections and noisy users at c58289c4](real-client-figures.md)
 - [Where the time goes in 0.3.0, on 96 machines](time-of-the-release.md)
 - [The figures of 0.3.0 on one machine](final-figures.md)
 - [What stands between a request and 50 µs](request-cost.md)
@@ -348,7 +349,7 @@ Each entry records one decision or bug: the problem, the options with their meas
 ## Tests, checks and formats
 
 - [Checking release 0.3.0](release-check.md)
-- [A check of the promises after notifications, encryption and conditional refills](promise-check.md)
+- [Checks of the promises](promise-check.md)
 - [A check of the erasure and of many disks](deletion-check.md)
 - [An independent check of tenants](tenant-check.md)
 - [An independent check of cache pools, pacing and the stricter write fence](pool-and-fence-check.md)
