@@ -36,6 +36,19 @@ None of the other twelve showed lost data or a wrong answer that was not documen
 
 The second runs used the same build. They show that these scripts pass, but they do not explain the three failures that were not traced.
 
+### On the final code
+
+The product code of c7cbc002 is final, and equals that of e7149428.
+
+| Scripts | Passed in the first run | The other |
+|---|--:|---|
+| Abandoned writes, retries, false successes and slow downloads | 8 of 9 | In `clients/4`, a CreateBucket got 503 on overloaded cores. A second run passed. |
+| `blobs`, `leads` and `operations`, with the adapted `blobs/2`, and without `blobs/1`, `leads/3` and `operations/9` | 23 of 24 | In `operations/5`, a node that was started just after its kill never created its directory. Its log was lost; it binds its ports before that step. A second run passed. |
+
+`blobs/1`, `leads/3` and the unchanged `replication/4` passed on eb2436a6. The remaining scripts ran only on c76d4c5b.
+
+The first passes of `operations/5` proved less than they said, because its load of 3 s had written nothing before the fault. A copy with a load of 20 s passed, after 681 successful requests.
+
 ## False successes, by client
 
 Eight clients sent PUTs directly and through HAProxy, nginx, and Squid with `via off` behind a TCP relay: curl with HTTP/0.9 allowed, LWP with its own and with another agent name, urllib, boto3, Node, the JDK and Chromium.
@@ -45,6 +58,7 @@ The gateway was killed 13 times with writes in flight. In ten of those rounds, a
 |---|--:|--:|
 | 0.2.0 | 1,248 | 14 |
 | eb2436a6 | 7,072 | 0 |
+| c7cbc002 | 2,816 | 0 |
 
 Two earlier versions of this test wrote only new keys, and 0.2.0 passed both. Only the rounds on one contended key exposed its probe.
 No code of the [probe](write-order.md) remains. The `User-Agent` still decides whether an invocation ID counts as unique, but not what is sent before a commit.
@@ -57,9 +71,9 @@ No code of the [probe](write-order.md) remains. The `User-Agent` still decides w
 |---|--:|--:|--:|--:|
 | c76d4c5b | 8,891 | 5 | 404 | 1 |
 | eb2436a6, with a rollback to 0.2.0 and a second upgrade | 19,735 | 12 | 448 | 0 |
+| c7cbc002 | 7,879 | 3 | 450 | 0 |
 
-Every key was read before and after `upgrade finalize`, without each storage node in turn, and after that kill. All errors preceded the finalization. Those of the first run were two connections of the killed gateway, and three delayed writes.
-With the rollback, half of them were such connections, and the others were 503s.
+Every key was read before and after `upgrade finalize`, without each storage node in turn, and after that kill. All errors preceded the finalization. They were closed connections when a machine was killed, two each time, and otherwise 503s. The runs did not create the ahead-of-time caches, and used no systemd.
 
 The violation of the first run was the checker's own. With suspended versioning, a second DELETE replaces the `null` delete marker by one with a new date, but left the model equal, so the key counted as unwritten.
 The model now counts writes (528d5440), and a model that did not write that change has checked it.
@@ -68,7 +82,7 @@ The model now counts writes (528d5440), and a model that did not write that chan
 
 | Step | Result |
 |---|---|
-| The README on a fresh clone, with a synchronization of a directory in both directions | Works |
+| The README on a fresh clone of eb2436a6, with a synchronization of a directory in both directions | Works |
 | The main mix from the unpacked archive, after the clone was deleted | No failed request and no violation |
 | `Containerfile` at 01562727, with Buildah and a base image of Debian 12 and Temurin 25 | Builds. The default base image and Docker itself were not available. |
 | `compose.yaml`, parsed by Compose, each service run from that image in a network namespace of its own | Healthy as user 900, and encrypted objects survive a restart. The port mapping, the restart policy and `depends_on` were not run. |
