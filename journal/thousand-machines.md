@@ -40,3 +40,31 @@ In the 30 s around the return, the gateways began 70,000 suspicions, and the met
 |---|---|
 | Such blobs go to another cell first (eb2436a6) | Gateways have open connections to the metadata nodes. The price is a second round trip for a missed GET, where a volume of the leader had none. |
 | [Fewer calls to a zone that has returned](thousand-nodes.md#handshakes-after-a-zones-return) (d5e3a236) | Gateways and metadata nodes called most of its blob nodes within a second. |
+
+## The second run
+
+The build was c7cbc002, with both changes and without pools. [Scaling](../docs/scaling.md#500-machines) has its results. These machines lost about 20% of their CPU time to their hosts, against about 12% in the first run, so the times of the two runs do not compare well.
+
+| | Limit, and how it is counted | Peak, for 26 s |
+|---|---|--:|
+| Requests/s | 3,650,000: a trivial server's 36,500/s for each gateway | 709,000 |
+| Server µs per request: gateways; metadata nodes | 31 in all: the [roofline](throughput.md) | 135; 96 |
+| Generators finished: half; 90%; last, s | | 26.3; 26.4; 26.5 |
+| A read in the gateway, ms: typical; slowest 1% | 2: one round trip | 41; 263 |
+| A write there: typical; slowest 1% | 11: four round trips and two fsyncs | 158; 1,085, of which 990 are the commit |
+| Metadata hit rate | | 12% |
+
+| Machines | User | Kernel | Other, mostly the tunnel | Stolen | Disk wait | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| Gateways | 22% | 10% | 32% | 17% | 0% | 19% |
+| Generators | 9% | 8% | 40% | 22% | 0% | 21% |
+| Metadata nodes | 26% | 10% | 16% | 19% | 4% | 25% |
+| Witnesses | 7% | 4% | 28% | 21% | 0% | 40% |
+
+The three slowest gateways lost 46 to 68% of their CPU time to their hosts, and the three slowest metadata nodes 36 to 55%. The blob machines had no recorder.
+
+- **Small blobs stay on the metadata nodes.** At 400,000/s a gateway had 750 sockets instead of 3,000, although the first figure is with pools. The slowest 1% of the writes at the peak waited 94 ms for their blobs, against 925 ms in the first run without pools.
+- **The zone's return is no faster.** The gateways began half as many suspicions, 33,000, and the longest requests were as long. My guess that the small blobs caused them was therefore wrong or incomplete. The remaining cause was not traced. The network's delay for first packets may be part of it: on 96 machines, which lack that delay and the blob nodes, a return cost 0.7 s.
+- **The viral prefix fared worse:** 96% instead of 99.8%, with 712,000 responses of 503, which lasted to the end. That was not traced. The hosts were slower, pools were off, and the balancer had [changed for ascending names](balancer-drift.md).
+- **Slow machines.** Of the three that were slowed, one handed its group over after 8 s, one led none, and one was not marked and kept its group. The median generator's write p50 was 100 ms before, and 78, 84 and 82 ms in the next three phases of 7 s. With one group of 24 affected, the median is a weak test.
+- **`status` said `unavailable` once without a fault,** at the start of the 400,000/s. It then counted 22 of 24 groups as complete.
