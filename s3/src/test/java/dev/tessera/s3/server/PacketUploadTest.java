@@ -36,7 +36,8 @@ class PacketUploadTest {
   private final CompletableFuture<Channel> accepted = new CompletableFuture<>();
   private final Socket client = new Socket();
 
-  private record Read(int byteCount, int watermarkBytes) {}
+  /** The watermark decides only when a wait ends. One wake-up may then take several reads. */
+  private record Read(int byteCount, int watermarkBytes, boolean followsWait) {}
 
   @BeforeEach
   void connect() throws IOException {
@@ -90,7 +91,9 @@ class PacketUploadTest {
     assertThat(reads).hasSizeLessThan(packetCount / 4);
     int missingBytes = packetCount * PACKET_BYTES;
     for (Read read : reads) {
-      assertThat(read.watermarkBytes).isLessThanOrEqualTo(missingBytes);
+      if (read.followsWait) {
+        assertThat(read.watermarkBytes).isLessThanOrEqualTo(missingBytes);
+      }
       missingBytes -= read.byteCount;
     }
     assertThat(loop.submit(() -> getWatermarkBytes(accepted.join())).get()).isEqualTo(1);
@@ -101,7 +104,8 @@ class PacketUploadTest {
     sendHead(1 << 20);
     client.getOutputStream().write(new byte[PACKET_BYTES]);
 
-    assertThat(reads.poll(30, TimeUnit.SECONDS)).isEqualTo(new Read(PACKET_BYTES, 1));
+    assertThat(reads.poll(30, TimeUnit.SECONDS))
+        .isEqualTo(new Read(PACKET_BYTES, 1, /* followsWait= */ true));
   }
 
   private void sendHead(int bodyLength) throws Exception {
@@ -116,11 +120,23 @@ class PacketUploadTest {
   }
 
   private final class ReadRecorder extends ChannelInboundHandlerAdapter {
+    private boolean followsWait = true;
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       reads.add(
-          new Read(((ByteBuf) message).readableBytes(), getWatermarkBytes(context.channel())));
+          new Read(
+              ((ByteBuf) message).readableBytes(),
+              getWatermarkBytes(context.channel()),
+              followsWait));
+      followsWait = false;
       context.fireChannelRead(message);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      followsWait = true;
+      context.fireChannelReadComplete();
     }
   }
 
