@@ -83,3 +83,8 @@ No gateway or storage node was much slower than its peers.
 - The three outage runs of c58289c4 ended at the first packet-loss fault, because the machine lacked `nft`. So they have no leader fault and no final verification. The repetition on 082253a6 passed P1 to P5, on a host that withheld 14 cores.
 - 88665857 against dd23d0b2, with 64 connections, lost up to 11 cores to the host. The only pair that lost under one core used one gateway, and went from 20,954 to 37,482 requests/s.
 - Runs of noisy downloads and uploads on f38f4879 shared a state file with noisy listings, and so used that scenario's objects. They were discarded, and c58289c4 separates the data sets.
+
+## Whether the write tail regressed
+
+At 100,000/s, three runs of c7cbc002 had write p99s of 95, 30 and 135 ms, and one of 0.2.0 had 42. So both builds ran five more times in turns, which [the manual](../docs/performance.md#the-main-mix) reports.
+The release held the limits twice, and 0.2.0 three times. Both have runs with long tails, and the release's PUT p50 was 18 to 22 ms against 23 to 28. That neither shows nor excludes a regression. The tails were not traced.

@@ -35,9 +35,15 @@ class PacketUploadTest {
   private final BlockingQueue<Read> reads = new LinkedBlockingQueue<>();
   private final CompletableFuture<Channel> accepted = new CompletableFuture<>();
   private final Socket client = new Socket();
+  private final BlockingQueue<Wait> waits = new LinkedBlockingQueue<>();
 
-  /** The watermark decides only when a wait ends. One wake-up may then take several reads. */
-  private record Read(int byteCount, int watermarkBytes, boolean followsWait) {}
+  /**
+   * The state after a wake-up, which may take several reads. {@code receivedBytes} includes the
+   * request head.
+   */
+  private record Wait(int receivedBytes, int watermarkBytes) {}
+
+  private record Read(int byteCount, int watermarkBytes) {}
 
   @BeforeEach
   void connect() throws IOException {
@@ -89,14 +95,12 @@ class PacketUploadTest {
             new BufferedReader(new InputStreamReader(client.getInputStream(), US_ASCII)).readLine())
         .isEqualTo("HTTP/1.1 200 OK");
     assertThat(reads).hasSizeLessThan(packetCount / 4);
-    int missingBytes = packetCount * PACKET_BYTES;
-    for (Read read : reads) {
-      if (read.followsWait) {
-        assertThat(read.watermarkBytes).isLessThanOrEqualTo(missingBytes);
-      }
-      missingBytes -= read.byteCount;
-    }
     assertThat(loop.submit(() -> getWatermarkBytes(accepted.join())).get()).isEqualTo(1);
+    int requestBytes = waits.element().receivedBytes + packetCount * PACKET_BYTES;
+    for (Wait wait : waits) {
+      assertThat(wait.watermarkBytes)
+          .isLessThanOrEqualTo(Math.max(1, requestBytes - wait.receivedBytes));
+    }
   }
 
   @Test
@@ -104,8 +108,7 @@ class PacketUploadTest {
     sendHead(1 << 20);
     client.getOutputStream().write(new byte[PACKET_BYTES]);
 
-    assertThat(reads.poll(30, TimeUnit.SECONDS))
-        .isEqualTo(new Read(PACKET_BYTES, 1, /* followsWait= */ true));
+    assertThat(reads.poll(30, TimeUnit.SECONDS)).isEqualTo(new Read(PACKET_BYTES, 1));
   }
 
   private void sendHead(int bodyLength) throws Exception {
@@ -120,23 +123,20 @@ class PacketUploadTest {
   }
 
   private final class ReadRecorder extends ChannelInboundHandlerAdapter {
-    private boolean followsWait = true;
+    private int receivedBytes;
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       reads.add(
-          new Read(
-              ((ByteBuf) message).readableBytes(),
-              getWatermarkBytes(context.channel()),
-              followsWait));
-      followsWait = false;
+          new Read(((ByteBuf) message).readableBytes(), getWatermarkBytes(context.channel())));
+      receivedBytes += ((ByteBuf) message).readableBytes();
       context.fireChannelRead(message);
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      followsWait = true;
       context.fireChannelReadComplete();
+      waits.add(new Wait(receivedBytes, getWatermarkBytes(context.channel())));
     }
   }
 
